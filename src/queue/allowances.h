@@ -24,7 +24,7 @@ class Allowances {
     uint64_t for_all = 0;  // Were each missing part as large as these.
   };
 
-  Allowances(const Assemblies& assemblies, const Reservations& reservations)
+  Allowances(Assemblies& assemblies, const Reservations& reservations)
       : assemblies_(assemblies), reservations_(reservations) {}
 
   // Nothing if their put would store nothing: they are repeats, or will be refused.
@@ -54,7 +54,7 @@ class Allowances {
 
   Allowance& open(AssemblyId item);
 
-  const Assemblies& assemblies_;
+  Assemblies& assemblies_;
   const Reservations& reservations_;
   std::map<AssemblyId, Allowance> all_;
   uint64_t unused_ = 0;

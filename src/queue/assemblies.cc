@@ -146,8 +146,14 @@ void Assemblies::list_for_readers(AssemblyId id, const Assembly& assembly, bool 
 }
 
 void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) {
-  const auto entry = all_.try_emplace(id).first;
+  if (!arrears_.empty()) current(id);
+  apply(id, work);
+}
+
+void Assemblies::apply(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) {
+  const auto [entry, is_new] = all_.try_emplace(id);
   Assembly& assembly = entry->second;
+  if (is_new) assembly.steps_taken = arrears_.for_a_new_item(id.partition);
   count(id, assembly, false);
   work(assembly);
   note_seal(assembly);
@@ -156,6 +162,7 @@ void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) 
   if (!assembly.parts.empty() || !assembly.coming.empty() || assembly.seal != 0 ||
       !assembly.tickets.empty() || assembly.removed || awaits_receipt(assembly)) {
     if (assembly.led) changed_.insert(id);
+    if (!assembly.led && awaits_receipt(assembly)) to_review_.insert(id.partition);
     return;
   }
   if (assembly.led && !assembly.was_sealed()) {  // The Backlog counts the others.
@@ -167,10 +174,19 @@ void Assemblies::change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work) 
   all_.erase(entry);
 }
 
-const Assembly* Assemblies::find(AssemblyId id) const {
-  const auto entry = all_.find(id);
-  return entry == all_.end() ? nullptr : &entry->second;
+Assembly* Assemblies::current(AssemblyId id) {
+  auto entry = all_.find(id);
+  if (entry == all_.end()) return nullptr;
+  for (const Standing& standing : arrears_.take(id.partition, entry->second.steps_taken)) {
+    if (entry->second.led == standing.led && (standing.led || !awaits_receipt(entry->second)))
+      continue;
+    follow(id, standing);
+    if (entry = all_.find(id); entry == all_.end()) return nullptr;
+  }
+  return &entry->second;
 }
+
+const Assembly* Assemblies::find(AssemblyId id) { return current(id); }
 
 Assemblies::Admission Assemblies::admit(AssemblyId id, const wire::PartKey& part,
                                         std::string_view key, IsPending pending) {
@@ -272,9 +288,9 @@ void Assemblies::end(AssemblyId id, Ending ending) {
 }
 
 bool Assemblies::note_expired(AssemblyId id, std::string_view name, Version version, Time when) {
-  const auto entry = all_.find(id);
-  if (entry == all_.end()) return false;
-  Assembly& assembly = entry->second;
+  Assembly* const known = current(id);
+  if (known == nullptr) return false;
+  Assembly& assembly = *known;
   const auto part = find_part(assembly, name, version);
   if (part != assembly.parts.end() && !std::exchange(part->second.expired, true)) {
     end(id, Ending::kExpired);
@@ -301,20 +317,22 @@ void Assemblies::note_removal_receipt(AssemblyId id, bool led, bool live) {
 }
 
 void Assemblies::note_no_slot(AssemblyId id) {
-  if (const auto entry = all_.find(id); entry != all_.end()) entry->second.no_slot = true;
+  if (Assembly* assembly = current(id)) assembly->no_slot = true;
 }
 
 void Assemblies::note_receipt(AssemblyId id) {
   if (find(id) != nullptr) change(id, [](Assembly& assembly) { assembly.wants_receipt = false; });
 }
 
-std::vector<AssemblyId> Assemblies::drop_unfinished(uint64_t min_step,
+std::vector<AssemblyId> Assemblies::drop_unfinished(uint64_t min_step, size_t& budget,
                                                     std::optional<uint8_t> reader) {
   const uint8_t number = reader.value_or(kNoReader);
   std::vector<AssemblyId> dropped;
   const auto last = unfinished_.lower_bound({number, min_step, {}});
-  for (auto next = unfinished_.lower_bound({number, 0, {}}); next != last; ++next)
+  for (auto next = unfinished_.lower_bound({number, 0, {}}); next != last && budget > 0;
+       ++next, --budget)
     dropped.push_back(std::get<AssemblyId>(*next));
+  std::erase_if(dropped, [this](AssemblyId id) { return !current(id) || !current(id)->led; });
   for (const AssemblyId id : dropped) reader ? drop_for(id, *reader) : end(id, Ending::kDropped);
   return dropped;
 }
@@ -336,36 +354,45 @@ bool Assemblies::drop(AssemblyId id) {
   return true;
 }
 
-// What this node had decided ends with its time as head. Every copy sees a ttl end, but one that
-// has missed writes cannot tell whether the name has been freed since.
-void Assemblies::set_led(const Heads& heads, Time now) {
-  std::vector<AssemblyId> affected;
-  for (const auto& [id, assembly] : all_) {
-    if (assembly.led != heads.of(id.partition).self || (!assembly.led && awaits_receipt(assembly)))
-      affected.push_back(id);
-  }
-  for (const AssemblyId id : affected) {
-    change(id, [&](Assembly& assembly) {
-      assembly.led = heads.of(id.partition).self;
-      assembly.coming.clear();
-      assembly.last_seal = 0;
-      assembly.dropping.reset();
-      assembly.no_slot = false;
-      if (assembly.expired_at == kNever || !heads.of(id.partition).in_sync) {
-        forget_ending(assembly);
-      } else if (now - assembly.expired_at >= wire::kReceiptLasts) {
-        assembly.wants_receipt = false;
-      }
-    });
+void Assemblies::set_led(const Heads& heads, const PartitionSet& turned, Time now) {
+  const absl::btree_set<PartitionId> to_review = std::exchange(to_review_, {});
+  for (const PartitionId partition : partitions_of(all_)) {
+    if (turned[partition]) to_review_.insert(partition);
+    const Heads::Head& head = heads.of(partition);
+    if (turned[partition] || to_review.contains(partition))
+      arrears_.add(partition, {head.self, head.in_sync, turned[partition], now});
   }
 }
 
-std::vector<AssemblyId> Assemblies::unsealed_in(PartitionId partition) const {
+void Assemblies::catch_up(size_t& budget) {
+  arrears_.sweep(
+      all_, budget, [this](const auto& entry) { current(entry.first); }, [](auto /*steps*/) {});
+}
+
+// What this node had decided ends with its time as head. Every copy sees a ttl end, but one that
+// has missed writes cannot tell whether the name has been freed since.
+void Assemblies::follow(AssemblyId id, const Standing& standing) {
+  apply(id, [&](Assembly& assembly) {
+    assembly.led = standing.led;
+    assembly.coming.clear();
+    assembly.last_seal = 0;
+    assembly.dropping.reset();
+    assembly.no_slot = false;
+    if (assembly.expired_at == kNever || !standing.in_sync) {
+      forget_ending(assembly);
+    } else if (standing.since - assembly.expired_at >= wire::kReceiptLasts) {
+      assembly.wants_receipt = false;
+    }
+  });
+}
+
+std::vector<AssemblyId> Assemblies::unsealed_in(PartitionId partition) {
   std::vector<AssemblyId> ids;
   for (auto entry = all_.lower_bound({partition, 0});
        entry != all_.end() && entry->first.partition == partition; ++entry) {
     if (entry->second.seal == 0) ids.push_back(entry->first);
   }
+  std::erase_if(ids, [this](AssemblyId id) { return current(id) == nullptr; });
   return ids;
 }
 

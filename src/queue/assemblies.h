@@ -14,6 +14,7 @@
 #include <map>
 
 #include "base/clock.h"
+#include "queue/arrears.h"
 #include "queue/heads.h"
 #include "wire/queue_messages.h"
 
@@ -54,6 +55,7 @@ struct Assembly {
   bool removed = false;       // It has the receipt that says so.
   bool led = false;           // This node heads its partition.
   Ending ending = Ending::kNone;
+  StepsTaken steps_taken = 0;
   Time expired_at = kNever;
 
   // These are for an item with readers. See progress.h.
@@ -99,7 +101,7 @@ class Assemblies {
   void count_repeat() { ++counts_.repeated; }
   // Gives the assembly, without the puts that have failed. It may then be gone.
   const Assembly* settle(AssemblyId id, IsPending pending);
-  const Assembly* find(AssemblyId id) const;
+  const Assembly* find(AssemblyId id);
 
   void add(AssemblyId id, bool led, const wire::PartKey& key, Assembly::Part part, uint64_t size);
   void remove(AssemblyId id, std::string_view name, Version version, uint64_t size);
@@ -119,13 +121,19 @@ class Assemblies {
   bool take_no_slot(AssemblyId id) { return std::exchange(all_.at(id).no_slot, false); }
   void note_receipt(AssemblyId id);
   // Gives those that it has dropped. Without a `reader`, they are those that have no readers.
-  std::vector<AssemblyId> drop_unfinished(uint64_t min_step, std::optional<uint8_t> reader = {});
+  std::vector<AssemblyId> drop_unfinished(uint64_t min_step, size_t& budget,
+                                          std::optional<uint8_t> reader = {});
   // Of the complete items that it heads, and whose ticket for that reader is still to be stored.
   uint64_t lowest_unticketed_step(uint8_t reader) const;
   // For one that this node heads, and that may have no part yet. False if it has ended already.
   bool drop(AssemblyId id);
-  void set_led(const Heads& heads, Time now);
-  std::vector<AssemblyId> unsealed_in(PartitionId partition) const;
+  // This node has begun or ceased to head the partitions that have `turned`. As in the Backlog, the
+  // sums and lists lag behind until catch_up() has been round.
+  void set_led(const Heads& heads, const PartitionSet& turned, Time now);
+  void catch_up(size_t& budget);
+  bool is_behind() const { return !arrears_.empty(); }
+  bool is_changing_hands() const { return arrears_.any(std::mem_fn(&Standing::has_turned)); }
+  std::vector<AssemblyId> unsealed_in(PartitionId partition);
 
   // Some of those that this node heads, and that have changed since they were last given.
   std::vector<AssemblyId> take_changed(size_t most);
@@ -142,8 +150,18 @@ class Assemblies {
   const QueueStats& stats() const { return counts_; }
 
  private:
+  struct Standing {  // Of this node in a partition, by one map.
+    bool led = false;
+    bool in_sync = false;
+    bool has_turned = false;
+    Time since{0};
+  };
+
+  Assembly* current(AssemblyId id);  // It has taken its steps, and is null if that has ended it.
+  void follow(AssemblyId id, const Standing& standing);
   // Every change goes through this, which keeps the sums, and forgets an assembly that has nothing.
   void change(AssemblyId id, absl::FunctionRef<void(Assembly&)> work);
+  void apply(AssemblyId id, absl::FunctionRef<void(Assembly&)> work);  // Without its steps.
   void count(AssemblyId id, const Assembly& assembly, bool in);
   void list_for_readers(AssemblyId id, const Assembly& assembly, bool in);
 
@@ -155,6 +173,10 @@ class Assemblies {
   ByReader unticketed_;
   absl::btree_set<AssemblyId> changed_;
   AssemblyId cursor_;
+  Arrears<Standing> arrears_;
+  // The next map must look at these too. They have ended items that this node does not head, or
+  // have just turned, so that a put may yet be admitted by the map before.
+  absl::btree_set<PartitionId> to_review_;
   uint64_t growing_bytes_ = 0;
   std::array<uint64_t, 2> open_{};
   std::map<std::string, uint64_t, std::less<>> by_readers_;

@@ -17,14 +17,14 @@ constexpr Duration kRefreshRecordsEvery = 12h;
 // A reply lists a checksum for each 64 KiB, so this bounds it.
 constexpr uint64_t kMostBytesInATake = 16 * kGiB;
 
-wire::Passed count_of(ItemId id, const Item& item, bool unsure = false) {
+}  // namespace
+
+wire::Passed Backlog::count_of(ItemId id, const Item& item, bool unsure) {
   return {.lease = {.item = id, .deliveries = item.deliveries},
           .max_deliveries = item.max_deliveries,
           .unsure = unsure,
           .seen = item.seen};
 }
-
-}  // namespace
 
 void Backlog::set_lease(ItemId id, Item& item, uint64_t claim, Claim::Lease lease) {
   if (item.claimed()) claimed_.erase({item.claim.id, id});
@@ -84,19 +84,6 @@ void Backlog::tell(ItemId id, const Item& item) {
                    .seen = item.seen});
 }
 
-// A whole backlog may have these flags, so neighbours that are alike share one entry.
-void Backlog::add_runs(PartitionId partition, std::vector<wire::Passed>& runs) {
-  bool in_run = false;
-  each_in(partition, [&](ItemId id, const Item& item) {
-    in_run = in_run && runs.back().seen == item.seen && runs.back().confirmed == item.confirmed;
-    if (in_run) return void(runs.back().lease.item = id);
-    in_run = item.seen || item.confirmed;
-    if (in_run)
-      runs.push_back(
-          {.lease = {id}, .seen = item.seen, .confirmed = item.confirmed, .from = id.version});
-  });
-}
-
 void Backlog::inherit_flags(const wire::Passed& passed) {
   if (!passed.seen && !passed.confirmed) return;
   const ItemId last = passed.lease.item;
@@ -105,6 +92,7 @@ void Backlog::inherit_flags(const wire::Passed& passed) {
   for (auto entry = items_.lower_bound({last.partition, from});
        entry != items_.end() && entry->first <= last; ++entry) {
     auto& [id, item] = *entry;
+    catch_up(id, item);
     if ((item.seen || !passed.seen) && (item.confirmed || !passed.confirmed)) continue;
     item.saved.seen = item.seen |= passed.seen;
     item.confirmed |= passed.confirmed;
@@ -115,11 +103,6 @@ void Backlog::inherit_flags(const wire::Passed& passed) {
     news_.push_back(
         {.lease = {last}, .seen = passed.seen, .confirmed = passed.confirmed, .from = from});
   }
-}
-
-void Backlog::retell(PartitionId partition) {
-  add_runs(partition, news_);
-  each_in(partition, [&](ItemId id, const Item& item) { tell(id, item); });
 }
 
 std::vector<wire::Passed> Backlog::take_news(Time now) {
@@ -158,6 +141,7 @@ void Backlog::promote(ItemId standby) {
 void Backlog::add(ItemId id, const Item& item) {
   const auto [entry, added] = items_.try_emplace(id, item);
   if (!added) return;
+  entry->second.steps_taken = arrears_.for_a_new_item(id.partition);
   bytes_by_partition_[id.partition] += item.size;
   if (item.claimed()) return void(claimed_.emplace(item.claim.id, id));  // From before a restart.
   count(item, true);
@@ -173,14 +157,23 @@ void Backlog::confirm(ItemId id) {
 }
 
 void Backlog::admit_arrivals(Time by) {
-  while (const std::optional<ItemId> id = order_.first(State::kArriving, by))
-    release(*id, items_.at(*id));
+  while (const std::optional<ItemId> id = order_.first(State::kArriving, by)) {
+    if (Item& item = at(*id); item.state == State::kArriving) release(*id, item);
+  }
 }
 
 void Backlog::remove(ItemId id, bool ttl_ended) {
   const auto entry = items_.find(id);
   if (entry == items_.end()) return;
   Item& item = entry->second;
+  catch_up(id, item);
+  // A copy that has left is erased, so a later run would lack this item, or span it.
+  for (Step& step : arrears_.pending_in(id.partition)) {
+    if (step.kind != Step::Kind::kResign) continue;
+    step.heir.gets_confirmations = false;
+    if (item.seen)
+      legacies_.push_back({step.heir, {.lease = {id}, .seen = true, .from = id.version}});
+  }
   order_.move(id, item, State::kIdle);
   set_lease(id, item, 0, Lease::kNone);
   if (item.led() && !item.standby) {
@@ -206,11 +199,15 @@ uint64_t Backlog::bytes_in(std::span<const PartitionId> partitions) const {
 
 Item* Backlog::find(ItemId id) {
   const auto entry = items_.find(id);
-  return entry == items_.end() ? nullptr : &entry->second;
+  if (entry == items_.end()) return nullptr;
+  catch_up(id, entry->second);
+  return &entry->second;
 }
 
-void Backlog::order_by_step() {
-  order_.order_by_step([&](ItemId id) -> const Item& { return items_.at(id); });
+Item& Backlog::at(ItemId id) {
+  Item* const item = find(id);
+  LH_CHECK(item != nullptr);
+  return *item;
 }
 
 std::vector<uint64_t> Backlog::lowest_steps(size_t most) {
@@ -231,13 +228,18 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
   Picks picks;
   const State from = request.set_aside ? State::kAside : State::kReady;
   picks.taken.reserve(std::min<size_t>(count, order_.count(from)));
-  for (uint64_t bytes = 0, parts = 0;
-       order_.count(from) > 0 && parts < wire::kMaxTake && picks.taken.size() < count &&
-       picks.stale.size() < wire::kMaxTake && bytes < kMostBytesInATake;) {
+  for (uint64_t bytes = 0, parts = 0, passed_over = 0;
+       order_.count(from) > 0 && passed_over < kSlice && parts < wire::kMaxTake &&
+       picks.taken.size() < count && picks.stale.size() < wire::kMaxTake &&
+       bytes < kMostBytesInATake;) {
     const std::optional<ItemId> found = next();
     if (!found) break;
     const ItemId id = *found;
-    Item& item = items_.at(id);
+    Item& item = at(id);
+    if (item.state != from) {
+      ++passed_over;
+      continue;
+    }
     if (item.step < request.min_step) {
       order_.move(id, item, State::kHeld, now + kTimeToDrop);
       picks.stale.push_back({id, item});
@@ -305,8 +307,10 @@ bool Backlog::abandon(uint64_t claim) {
     const auto first = claimed_.lower_bound({claim, {}});
     if (first == claimed_.end() || first->first != claim) return led;
     const ItemId id = first->second;
-    led &= items_.at(id).led();
-    end_lease(id, items_.at(id), Return::kUnread);
+    Item& item = at(id);
+    if (!item.claimed()) continue;
+    led &= item.led();
+    end_lease(id, item, Return::kUnread);
   }
 }
 
@@ -324,7 +328,8 @@ void Backlog::expire(Time now) {
   admit_arrivals(now - kConfirmTime);
   while (const std::optional<ItemId> due = order_.first(State::kHeld, now)) {
     const ItemId id = *due;
-    Item& item = items_.at(id);
+    Item& item = at(id);
+    if (item.state != State::kHeld || item.held_until > now) continue;
     const bool lapses = item.claimed();
     // The old head has yet to say whether it was renewed there.
     if (lapses && item.closed()) {
@@ -336,73 +341,6 @@ void Backlog::expire(Time now) {
     LH_PROBE("queue.lease_expired");
     tell(id, item);
   }
-}
-
-std::vector<PartitionId> Backlog::partitions() const {
-  std::vector<PartitionId> all;
-  for (auto entry = items_.begin(); entry != items_.end();
-       entry = items_.upper_bound({all.back(), UINT64_MAX}))
-    all.push_back(entry->first.partition);
-  return all;
-}
-
-void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
-  each_in(partition, [&](ItemId id, Item& item) {
-    item.inherited = true;
-    item.claim.take = Claim::Take::kMayHaveEnded;
-    set_custody(item, Custody::kClosed);
-    if (stale || !item.claimed()) return release(id, item);
-    order_.move(id, item, State::kHeld, std::max(item.held_until, renewed_until));
-  });
-}
-
-void Backlog::vouch(PartitionId partition) {
-  each_in(partition, [&](ItemId /*id*/, Item& item) { set_custody(item, Custody::kVouched); });
-}
-
-// The old head may be a copy now, and may not know how the leases that it passed on have ended.
-void Backlog::open(PartitionId partition, Version known_from) {
-  each_in(partition, [&](ItemId id, Item& item) {
-    item.seen |= item.custody == Custody::kClosed && id.version < known_from;
-    const bool opens = item.closed();
-    if (opens) set_custody(item, Custody::kOpen);
-    opens && !item.claimed() ? release(id, item) : save(id, item);
-    tell(id, item);
-  });
-  add_runs(partition, news_);
-}
-
-void Backlog::set_stalled(PartitionId partition, Version below) {
-  each_in(partition, [&](ItemId id, Item& item) {
-    item.stalled = id.version < below;
-    const bool free = item.state == State::kReady || item.state == State::kAside ||
-                      (item.state == State::kHeld && item.held_until == kNever);
-    if (free) release(id, item);
-  });
-}
-
-std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term term) {
-  std::vector<wire::Passed> passed;
-  each_in(partition, [&](ItemId id, Item& item) {
-    if (item.claim.lease == Lease::kUnsent) end_lease(id, item, Return::kUnread);
-    wire::Held lease{.item = id, .deliveries = item.deliveries};
-    if (item.claimed() && (item.held_until > now || item.closed())) {
-      lease.claim = item.claim.id;
-      lease.time = item.held_until - std::min(item.held_until, now);
-    }
-    // One that never opened the item has nothing to add to what its last head said.
-    if (!item.closed()) item.claim.term = term;
-    if (lease.claim != 0 || item.deliveries > 0)
-      passed.push_back({.lease = lease,
-                        .max_deliveries = item.max_deliveries,
-                        .term = item.claim.term,
-                        .seen = item.seen});
-    set_custody(item, Custody::kCopy);
-    // It keeps a lease as any copy does, since the next head may fail before it has heard of it.
-    lease.claim != 0 ? order_.move(id, item, State::kIdle, item.held_until) : release(id, item);
-  });
-  add_runs(partition, passed);
-  return passed;
 }
 
 // The taker's own word may have come first. So may that of an earlier taker, who has woken late.
@@ -459,14 +397,6 @@ void Backlog::add_states(PartitionId partition, std::vector<store::ItemState>& s
     states.push_back({id.version, item.arrived, ended, item.max_deliveries,
                       ended > 0 || with_caller || item.seen});
   });
-}
-
-std::vector<wire::Passed> Backlog::counts_in(PartitionId partition) {
-  std::vector<wire::Passed> counts;
-  each_in(partition, [&](ItemId id, const Item& item) {
-    if (item.deliveries > 0) counts.push_back(count_of(id, item));
-  });
-  return counts;
 }
 
 void Backlog::raise_counts(ItemId end, const wire::CountBounds& bounds, Time now) {

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+#include <set>
+
 namespace leasehold::queue {
 namespace {
 
@@ -9,6 +12,19 @@ using wire::Return;
 
 std::vector<wire::Passed> without_runs(std::vector<wire::Passed> passed) {
   std::erase_if(passed, [](const wire::Passed& each) { return each.from != 0; });
+  return passed;
+}
+
+void catch_up(Backlog& backlog) {
+  size_t budget = SIZE_MAX;
+  backlog.catch_up(budget);
+}
+
+std::vector<wire::Passed> resign(Backlog& backlog, PartitionId partition, Time now) {
+  backlog.resign(partition, now, 0, {.node = 1});
+  catch_up(backlog);
+  std::vector<wire::Passed> passed;
+  for (const auto& [heir, legacy] : backlog.take_legacies()) passed.push_back(legacy);
   return passed;
 }
 
@@ -20,6 +36,7 @@ class OneItem : public testing::Test {
 
   // Gives the count of deliveries, or 0 if the item is not to be had.
   uint16_t take(uint64_t claim, Time now, uint16_t max_deliveries = 10) {
+    catch_up(backlog_);
     backlog_.expire(now);
     const Backlog::Picks picks =
         backlog_.pick({.claim = claim, .max_deliveries = max_deliveries}, 1, now, 30s);
@@ -53,7 +70,7 @@ TEST(Backlog, PassesOnOnlyTheLeasesThatATakerIsToldOf) {
   ASSERT_EQ(backlog.pick({.claim = kClaim, .max_deliveries = 10}, 2, 1s, 30s).taken.size(), 2U);
   EXPECT_TRUE(backlog.commit(sent, kClaim, false));
 
-  const std::vector<wire::Passed> passed = without_runs(backlog.resign(kPartition, 2s));
+  const std::vector<wire::Passed> passed = without_runs(resign(backlog, kPartition, 2s));
   ASSERT_EQ(passed.size(), 1U);
   EXPECT_EQ(passed[0].lease.item, sent);
   EXPECT_FALSE(backlog.commit(unsent, kClaim, false));
@@ -67,7 +84,7 @@ TEST(Backlog, TellsOfAWholeBacklogsConfirmationsInFewEntries) {
     head.add({3, version}, {.custody = Custody::kOpen, .confirmed = version != kUnconfirmed});
     next.add({3, version}, {});
   }
-  const std::vector<wire::Passed> passed = head.resign(3, 1s);
+  const std::vector<wire::Passed> passed = resign(head, 3, 1s);
   EXPECT_EQ(passed.size(), 2U);
   for (const wire::Passed& each : passed) next.inherit(each, 1s);
   next.lead(3);
@@ -111,7 +128,7 @@ TEST_F(OneItem, ARenewalThatItsHandBackOvertookDoesNothing) {
 
 TEST_F(OneItem, AHeadThatReturnsHonoursALeaseWithFewerDeliveriesThanItRemembers) {
   backlog_.find(kId)->deliveries = 2;
-  backlog_.resign(kId.partition, 1s);
+  resign(backlog_, kId.partition, 1s);
   backlog_.lead(kId.partition);
   renew(7, 1, 2s);
   backlog_.open(kId.partition);
@@ -119,7 +136,7 @@ TEST_F(OneItem, AHeadThatReturnsHonoursALeaseWithFewerDeliveriesThanItRemembers)
 }
 
 TEST_F(OneItem, ACopyIgnoresATakersRenewal) {
-  backlog_.resign(kId.partition, 1s);
+  resign(backlog_, kId.partition, 1s);
   renew(7, 1, 2s);
   EXPECT_EQ(backlog_.stats(2s).taken, 0U);
   lead_again();
@@ -127,7 +144,7 @@ TEST_F(OneItem, ACopyIgnoresATakersRenewal) {
 }
 
 TEST_F(OneItem, ALeaseThatIsPassedOnAfterItsHandBackDoesNothing) {
-  backlog_.resign(kId.partition, 1s);
+  resign(backlog_, kId.partition, 1s);
   backlog_.lead(kId.partition);
   hand_back(7, 1, 2s);
   backlog_.inherit({{kId, 7, 30s, 1}, 10}, 3s);
@@ -168,6 +185,7 @@ TEST_F(OneItem, AHeadThatWithholdsItTellsItsCountOnlyToACopyThatKnowsNoBetter) {
   backlog_.take_news(1s);
   backlog_.lead(kId.partition);
   backlog_.retell(kId.partition);
+  catch_up(backlog_);
   const std::vector<wire::Passed> news = without_runs(backlog_.take_news(2s));
   ASSERT_EQ(news.size(), 1U);
   for (const bool knows_better : {false, true}) {
@@ -184,10 +202,71 @@ TEST_F(OneItem, StaysAsideUnderItsNextHead) {
   hand_back(7, 1, 2s);
   Backlog next;
   next.add(kId, {});
-  next.inherit(backlog_.resign(kId.partition, 3s).at(0), 3s);
+  next.inherit(resign(backlog_, kId.partition, 3s).at(0), 3s);
   next.lead(kId.partition);
   next.open(kId.partition);
+  catch_up(next);
   EXPECT_EQ(next.stats(4s).set_aside, 1U);
+}
+
+// Each is given the same steps and calls. One catches up after each step, and one hardly ever.
+TEST(Backlog, ItemsThatTakeTheirStepsLateEndUpAsIfTheyHadTakenThemAtOnce) {
+  constexpr Version kItems = 30;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::array<Backlog, 2> both;
+    std::array<std::multiset<std::tuple<ItemId, uint64_t, uint16_t>>, 2> passed;
+    for (size_t which = 0; which < 2; ++which) {
+      std::mt19937_64 random(seed);
+      Backlog& backlog = both[which];
+      std::array<bool, 2> led{};
+      for (Time now = 1s; now < 100s; now += 1s) {
+        const ItemId id{static_cast<PartitionId>(random() % 2), 1 + random() % kItems};
+        const uint64_t claim = 1 + random() % 3;
+        switch (random() % 8) {
+          case 0:
+            std::exchange(led[id.partition], !led[id.partition])
+                ? backlog.resign(id.partition, now, 0, {.node = 1})
+                : backlog.lead(id.partition, now, claim == 1);
+            break;
+          case 1:
+            backlog.open(id.partition, id.version);
+            break;
+          case 2:
+            backlog.set_stalled(id.partition, id.version);
+            break;
+          case 3:
+            backlog.hold({id, claim, claim == 1 ? 0s : 1h, 1}, now);
+            break;
+          case 4:
+            claim == 1 ? backlog.remove(id) : void(backlog.abandon(claim));
+            break;
+          default:
+            backlog.add(id, {.size = 1,
+                             .custody = led[id.partition] ? Custody::kOpen : Custody::kCopy,
+                             .confirmed = true});
+        }
+        size_t budget = which == 0 ? SIZE_MAX : claim - 1;
+        backlog.catch_up(budget);
+      }
+      catch_up(backlog);
+      for (const auto& [heir, each] : backlog.take_legacies()) {
+        if (each.from == 0)
+          passed[which].emplace(each.lease.item, each.lease.claim, each.lease.deliveries);
+      }
+    }
+    const auto state = [](const Item& item) {
+      return std::tuple(item.custody, item.state, item.seen, item.deliveries, item.claim.id,
+                        item.claim.lease, item.stalled, item.held_until);
+    };
+    for (Version number = 0; number < 2 * kItems; ++number) {
+      const ItemId id{static_cast<PartitionId>(number % 2), 1 + number / 2};
+      ASSERT_EQ(both[0].find(id) == nullptr, both[1].find(id) == nullptr) << seed;
+      if (const Item* item = both[0].find(id))
+        ASSERT_EQ(state(*item), state(*both[1].find(id))) << seed;
+    }
+    ASSERT_EQ(both[0].bytes(), both[1].bytes()) << seed;
+    ASSERT_EQ(passed[0], passed[1]) << seed;
+  }
 }
 
 }  // namespace

@@ -1,14 +1,11 @@
 // The other copies of the partitions that this node heads, and which of them do not hear it.
 #pragma once
 
-#include <bitset>
 #include <map>
 
 #include "queue/heads.h"
 
 namespace leasehold::queue {
-
-using PartitionSet = std::bitset<kAllPartitions>;
 
 class Copies {
  public:

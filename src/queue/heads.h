@@ -1,9 +1,13 @@
 // Which node heads each partition, by the newest map, and since when this one has.
 #pragma once
 
+#include <bitset>
+
 #include "wire/partition_map.h"
 
 namespace leasehold::queue {
+
+using PartitionSet = std::bitset<kAllPartitions>;
 
 class Heads {
  public:

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/clock.h"
+#include "queue/arrears.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::queue {
@@ -57,6 +58,7 @@ struct Item {
   uint64_t step = wire::kNoStep;
   Time arrived{0};
   uint32_t parts = 0;  // Not 0 for a seal, which has their lowest step. See Assembler.
+  StepsTaken steps_taken = 0;
   uint64_t parts_size = 0;
   uint64_t assembly = 0;  // The ID in its key. For a ticket, that names its item.
 

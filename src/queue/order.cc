@@ -21,7 +21,7 @@ void Order::move(ItemId id, Item& item, Item::State state, Time held_until) {
   note_change(id);
   item.state = state;
   item.held_until = held_until;
-  if (Ranking* next = ranking(state)) next->emplace(item.step, place_of(id, item));
+  rank(id, item);
   if (state != Item::State::kIdle) line(state).insert(line(state).end(), place_of(id, item));
 }
 
@@ -35,13 +35,14 @@ void Order::each(Item::State state, absl::FunctionRef<void(ItemId)> visit) const
   for (const Place& place : line(state)) visit({place.partition, place.version});
 }
 
-void Order::order_by_step(absl::FunctionRef<const Item&(ItemId)> item_of) {
-  if (by_step_) return;
+bool Order::order_by_step() {
+  if (by_step_) return false;
   by_step_.emplace();
-  for (const Item::State state : {Item::State::kReady, Item::State::kHeld}) {
-    for (const Place& place : line(state))
-      ranking(state)->emplace(item_of({place.partition, place.version}).step, place);
-  }
+  return true;
+}
+
+void Order::rank(ItemId id, const Item& item) {
+  if (Ranking* its = ranking(item.state)) its->emplace(item.step, place_of(id, item));
 }
 
 void Order::set_step(ItemId id, Item& item, uint64_t step) {

@@ -22,7 +22,9 @@ class Order {
   Duration longest_wait(Time now) const;  // Of the ready items.
 
   // Ready and held items are in order of their steps too, but only once a taker has wanted that.
-  void order_by_step(absl::FunctionRef<const Item&(ItemId)> item_of);
+  // If this gives true, that has just begun, and each item must then be ranked.
+  bool order_by_step();
+  void rank(ItemId id, const Item& item);
   void set_step(ItemId id, Item& item, uint64_t step);
   std::optional<ItemId> lowest_step(uint64_t at_most) const;
   std::vector<uint64_t> lowest_steps(size_t most) const;

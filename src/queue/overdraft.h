@@ -14,7 +14,7 @@ class Overdraft {
  public:
   static constexpr Duration kFirstPatience = 1s;
 
-  Overdraft(const Assemblies& assemblies, const Allowances& allowances)
+  Overdraft(Assemblies& assemblies, const Allowances& allowances)
       : assemblies_(assemblies), allowances_(allowances) {}
 
   bool is_held_by(AssemblyId item) const { return holder_ == item && state() == State::kGrowing; }
@@ -32,7 +32,7 @@ class Overdraft {
 
   State state() const;
 
-  const Assemblies& assemblies_;
+  Assemblies& assemblies_;
   const Allowances& allowances_;
   std::optional<AssemblyId> holder_;
   Duration patience_ = kFirstPatience;

@@ -34,7 +34,9 @@ Backlog::Picks QueueState::pick(const wire::Take& request, uint32_t count, Time 
                                 Duration lease) {
   if (!selection) return backlog.pick(request, count, now, lease);
   Backlog& tickets = parent->backlog;
-  Backlog::Picks picks = tickets.pick(request, count, now, lease, [&] {
+  wire::Take take = request;
+  take.min_step = std::max(take.min_step, dropping_below_);
+  Backlog::Picks picks = tickets.pick(take, count, now, lease, [&] {
     const std::optional<ItemId> next =
         request.set_aside ? tickets.order().first(Item::State::kAside) : selected().first(request);
     const Assembly* item = next ? root().assemblies.find(item_of(*next)) : nullptr;
@@ -52,9 +54,8 @@ std::vector<uint64_t> QueueState::lowest_ready_steps(size_t most) {
 // Of the items that no take can have now, and that no taker is working on: those that are withheld,
 // and those whose taker has lost its connection or has missed a renewal.
 uint64_t QueueState::lowest_returning_step(uint64_t below, Time now, Duration lease) {
-  backlog.order().order_by_step([&](ItemId id) -> const Item& { return *backlog.find(id); });
   return backlog.order().lowest_held_step(below, [&](ItemId id) {
-    const Item& item = *backlog.find(id);
+    const Item& item = backlog.listed(id);
     return !item.claimed() || item.held_until < now + lease / 2 ||
            taker_links.has_closed(item.claim.id);
   });
@@ -101,10 +102,30 @@ void QueueState::note_dropped(std::string_view item) {
   if (dropped.size() < kMostDroppedNames) dropped.emplace_back(item);
 }
 
-void QueueState::set_led(const Heads& heads, Time now, Time leases_end) {
-  assemblies.set_led(heads, now);
+void QueueState::set_led(const Heads& heads, const PartitionSet& turned, Time now,
+                         Time leases_end) {
+  assemblies.set_led(heads, turned, now);
   quota.adopt(heads);
   for (const AssemblyId id : reservations.set_led(heads, leases_end)) quota.follow(id);
+}
+
+void QueueState::catch_up(size_t& budget) {
+  assemblies.catch_up(budget);
+  backlog.catch_up(budget);
+  if (dropping_below_ != 0) go_on_dropping(budget);
+}
+
+bool QueueState::prepare(bool by_step, size_t budget) {
+  Backlog& items = holder().backlog;
+  if (by_step) items.order_by_step();
+  if (items.is_indexing()) items.catch_up(budget);
+  return !items.is_indexing();
+}
+
+bool QueueState::is_changing_hands() {
+  const auto is_behind = [](QueueState* each) { return each->backlog.is_changing_hands(); };
+  return root().assemblies.is_changing_hands() || is_behind(&holder()) ||
+         std::ranges::any_of(children, is_behind);
 }
 
 void QueueState::describe_seal(AssemblyId id) {
@@ -123,18 +144,25 @@ void QueueState::describe_seal(AssemblyId id) {
   backlog.set_step({id.partition, assembly.seal}, *seal, assembly.step);
 }
 
-// Once an item is begun, its parts say its step.
-void QueueState::drop_unfinished(uint64_t min_step) {
+void QueueState::drop_unfinished(uint64_t min_step, size_t budget) {
   if (min_step == 0) return;
+  dropping_below_ = std::max(dropping_below_, min_step);
+  go_on_dropping(budget);
+}
+
+// Once an item is begun, its parts say its step.
+void QueueState::go_on_dropping(size_t& budget) {
+  const uint64_t min_step = dropping_below_;
   if (selection) {
-    for (const ItemId ticket : selected().below(min_step)) drop_ticket(ticket);
-    Assemblies& items = root().assemblies;
-    for (const AssemblyId id : items.drop_unfinished(min_step, reader_number()))
-      note_dropped(items.find(id)->name());
-    return;
+    for (const ItemId ticket : selected().below(min_step, budget)) drop_ticket(ticket);
   }
-  for (const AssemblyId id : assemblies.drop_unfinished(min_step))
-    note_dropped(assemblies.find(id)->name());
+  Assemblies& items = selection ? root().assemblies : assemblies;
+  const auto reader = selection ? std::optional(reader_number()) : std::nullopt;
+  for (const AssemblyId id : items.drop_unfinished(min_step, budget, reader))
+    note_dropped(items.find(id)->name());
+  if (budget == 0) return;
+  dropping_below_ = 0;
+  if (selection) return;
   for (const AssemblyId id : reservations.wholly_below(min_step)) {
     const Assembly* begun = assemblies.find(id);
     if (begun != nullptr && (begun->names > 0 || !begun->coming.empty())) continue;
@@ -156,7 +184,7 @@ void QueueState::spend(AssemblyId id) {
   quota.follow(id);
 }
 
-wire::ItemPlace QueueState::place_of(AssemblyId id, uint64_t reservation) const {
+wire::ItemPlace QueueState::place_of(AssemblyId id, uint64_t reservation) {
   const Assembly* assembly = assemblies.find(id);
   const bool is_placed = is_with_readers(id);
   return {.finished = assembly != nullptr && assembly->is_finished(),
@@ -166,7 +194,7 @@ wire::ItemPlace QueueState::place_of(AssemblyId id, uint64_t reservation) const 
                            reservations.of(id).value_or(Reservations::Summary{}).size)};
 }
 
-uint64_t QueueState::set_aside_for(AssemblyId id) const {
+uint64_t QueueState::set_aside_for(AssemblyId id) {
   const uint64_t allowance = quota.allowance_of(id);
   return allowance - std::min(allowance, place_of(id, 0).room);
 }

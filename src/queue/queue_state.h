@@ -49,15 +49,25 @@ struct QueueState {
     return root().check_readers(selection ? selection->name().readers : readers);
   }
   // For all but its backlog. Reservations that it has taken over last until `leases_end`.
-  void set_led(const Heads& heads, Time now, Time leases_end);
+  void set_led(const Heads& heads, const PartitionSet& turned, Time now, Time leases_end);
+  // Whatever takes a step for each item goes a slice at a time. See Arrears.
+  void catch_up(size_t& budget);
+  bool is_behind() const {
+    return !backlog.arrears().empty() || assemblies.is_behind() || dropping_below_ != 0;
+  }
+  // Begins the indexes that a request needs, and gives whether they are complete.
+  bool prepare(bool by_step, size_t budget);
+  bool is_changing_hands();  // Its counts are then not yet those of the items that this node heads.
+  bool is_dropping() const { return dropping_below_ != 0; }
   void describe_seal(AssemblyId id);  // Or its tickets.
   Item* find_ticket(AssemblyId id, const Assembly::Ticket& ticket);
-  void drop_unfinished(uint64_t min_step);
+  void drop_unfinished(uint64_t min_step, size_t budget);  // The rest go in later slices.
+  void stop_dropping() { dropping_below_ = 0; }
   std::vector<std::string> take_dropped();  // As many as go in one reply.
   void spend(AssemblyId id);                // Its reservations.
-  wire::ItemPlace place_of(AssemblyId id, uint64_t reservation) const;
+  wire::ItemPlace place_of(AssemblyId id, uint64_t reservation);
   // What the item's parts have had set aside, beyond the room of its place.
-  uint64_t set_aside_for(AssemblyId id) const;
+  uint64_t set_aside_for(AssemblyId id);
   void note_expiring(AssemblyId id);  // If its seal goes, it counts as expired.
   bool empty() const { return backlog.empty() && assemblies.empty() && reservations.empty(); }
   bool idle() const {
@@ -65,7 +75,8 @@ struct QueueState {
   }
 
  private:
-  bool is_with_readers(AssemblyId id) const;
+  bool is_with_readers(AssemblyId id);
+  void go_on_dropping(size_t& budget);
   bool readers_starve_beside(AssemblyId id, Time now);
   uint64_t lowest_returning_step(uint64_t below, Time now, Duration lease);
   void note_dropped(std::string_view item);
@@ -80,6 +91,8 @@ struct QueueState {
   bool may_get_its_parts(ItemId ticket);
   uint8_t reader_number() const;
   void drop_ticket(ItemId ticket);
+
+  uint64_t dropping_below_ = 0;
 };
 
 }  // namespace leasehold::queue

@@ -12,7 +12,7 @@ void QueueState::adopt(QueueState& child, const wire::ReaderName& its_name) {
   if (its_name.is_lane()) return;
   child.selection.emplace(its_name);
   if (children.size() == 1) backlog.order().watch(true);
-  backlog.order().each(Item::State::kReady, [&](ItemId id) { child.review(id); });
+  backlog.list_ready_items();
 }
 
 void QueueState::disown(QueueState& child) {
@@ -32,7 +32,7 @@ Item* QueueState::find_ticket(AssemblyId id, const Assembly::Ticket& ticket) {
   return lane == nullptr ? nullptr : lane->backlog.find({id.partition, ticket.version});
 }
 
-bool QueueState::is_with_readers(AssemblyId id) const {
+bool QueueState::is_with_readers(AssemblyId id) {
   const Assembly* const item = assemblies.find(id);
   return item != nullptr && item->has_readers() && item->complete();
 }
@@ -66,7 +66,7 @@ void QueueState::count_tickets(QueueStats& stats) {
     uint64_t& count = stats.*field;
     for (QueueState* lane : children) {
       lane->backlog.order().each(state, [&](ItemId ticket) {
-        const AssemblyId id{ticket.partition, lane->backlog.find(ticket)->assembly};
+        const AssemblyId id{ticket.partition, lane->backlog.listed(ticket).assembly};
         if (!is_with_readers(id) || !assemblies.find(id)->led || !counted.insert(id).second) return;
         ++count;
         --stats.ready;

@@ -30,7 +30,7 @@ class Quota {
  public:
   using ReadersStarve = std::function<bool(AssemblyId holder, Time now)>;
 
-  Quota(const Backlog& backlog, const Assemblies& assemblies, const Reservations& reservations,
+  Quota(const Backlog& backlog, Assemblies& assemblies, const Reservations& reservations,
         ReadersStarve readers_starve = {})
       : backlog_(backlog),
         assemblies_(assemblies),
@@ -91,7 +91,7 @@ class Quota {
   void end_admissions(absl::FunctionRef<bool(const Admission&)> has_ended, Time now);
 
   const Backlog& backlog_;
-  const Assemblies& assemblies_;
+  Assemblies& assemblies_;
   const ReadersStarve readers_starve_;
   Allowances allowances_;
   Overdraft overdraft_{assemblies_, allowances_};

@@ -192,6 +192,7 @@ void Registry::end_waits(std::string_view prefix) {
   const Directory::All all(queues_);
   queues_.each_under(prefix, [](std::string_view /*name*/, Queue& queue) {
     queue.matcher.end_waits_that_drop();
+    queue.stop_dropping();
     queue.dropped.clear();
   });
 }
@@ -340,13 +341,14 @@ std::optional<Registry::Due> Registry::take_due() {
   return std::exchange(due_, {});
 }
 
-void Registry::tick() {
+bool Registry::tick() {
   const Directory::All all(queues_);
   const Lock lock(mutex_);
   const Time now = clock_.now();
   const std::vector<Member>& peers = queues_.peers();
   if (!queues_.empty() && !peers.empty() && succession_.needs_witness())
     due_.messages.push_back(outbox_.probe(peers[probes_++ % peers.size()].id));
+  catch_up(now);
   tend_handovers(now);
   for (Queue* queue : queues_.to_tend(now)) {
     queue->backlog.expire(now);
@@ -356,6 +358,7 @@ void Registry::tick() {
     collect_due(queue->name, *queue, now);
   }
   tend_handovers(now);
+  return is_behind_;
 }
 
 std::map<std::string, QueueStats, std::less<>> Registry::stats() {
@@ -385,7 +388,10 @@ Result<wire::Inspection> Registry::inspect(const wire::Inspect& request) {
     queue.quota.lend();
     queue.used_at = now;
   }
-  queue.drop_unfinished(request.min_step);
+  const bool is_prepared = queue.prepare(request.ready_steps > 0, slice_);
+  if (is_prepared) queue.drop_unfinished(request.min_step, slice_);
+  if (!is_prepared || queue.is_dropping() || queue.is_changing_hands())
+    return Error{Errc::kUnavailable, kCatchingUp};
   wire::Inspection seen{queue.stats(now), heads_.headed_whole(),
                         request.partitions.empty()
                             ? queue.quota.used() - queue.set_aside_for(request.reserving)

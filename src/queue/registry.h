@@ -17,6 +17,8 @@
 
 namespace leasehold::queue {
 
+inline constexpr const char* kCatchingUp = "the node is still going through a long queue";
+
 class Registry {
  public:
   using Queue = QueueState;
@@ -29,7 +31,8 @@ class Registry {
     std::vector<std::pair<std::string, ItemId>> unsaved;
   };
 
-  explicit Registry(const Clock& clock) : clock_(clock), started_(clock.now()) {}
+  explicit Registry(const Clock& clock, size_t slice = kSlice)
+      : slice_(slice), clock_(clock), started_(clock.now()) {}
 
   // Call once the store is open. An earlier process's leases last no longer than `longest_lease`.
   // Where it was of an earlier release, their takers can no longer be heard.
@@ -65,7 +68,9 @@ class Registry {
   void send_briefings(absl::FunctionRef<bool(const wire::Briefed&)> must_wait);
   wire::Heard inherit(const wire::Handover& handover);
   void on_handover_reply(uint32_t id, wire::Heard heard);
-  void tick();
+  // True if some queue is still catching up, so that the next tick should come soon.
+  bool tick();
+  size_t slice() const { return slice_; }
 
   // Calls `work` with the queue and the time. False if the queue is new and there are too many.
   template <typename Work>
@@ -116,6 +121,7 @@ class Registry {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tell_copies(std::string_view name, Queue& queue, Time now)
       ABSL_SHARED_LOCKS_REQUIRED(queues_) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool is_peer(NodeId node) const ABSL_SHARED_LOCKS_REQUIRED(queues_);
   Version stalled_below(PartitionId partition) const ABSL_SHARED_LOCKS_REQUIRED(queues_)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Time arrival_of(store::Object object, Time segment_now, Time now)
@@ -125,21 +131,25 @@ class Registry {
   // For the partition, and for one queue's items in it.
   void follow(const Heads::Change& change, const PartitionMap& map, Time leases_end, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
-  void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time leases_end,
-              Time now, bool is_vouched) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+  void follow(const Heads::Change& change, Queue& queue, Time leases_end, Time now, bool is_vouched)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
   void raise_counts(const wire::Resigned& word, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+  void catch_up(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
   void brief_copies(PartitionId partition) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
   void set_stalled(const PartitionSet& changed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
-  void tend_handovers(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
+  void tend_handovers(Time now, PartitionSet stalls_changed = {})
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(queues_, mutex_);
 
   // False if some queue must hear of what has changed, which is for tend_all().
   bool tend_letters(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool is_overtaken(const wire::Handover& handover) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void send_word(NodeId to, wire::Resigned word, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void sort_handouts(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tell_of_loose_counts(PartitionId partition, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_letters(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
+  const size_t slice_;
   Directory queues_;
   Heads heads_ ABSL_GUARDED_BY(queues_);
   bool has_map_ ABSL_GUARDED_BY(queues_) = false;  // Until then, items come from the segment.
@@ -150,6 +160,12 @@ class Registry {
   const Time started_;
   Duration lead_over_segment_ ABSL_GUARDED_BY(mutex_){0};
   std::vector<wire::Briefed> unsent_briefings_ ABSL_GUARDED_BY(mutex_);
+  // Some items of these partitions have steps to take, and may have more to tell other nodes. The
+  // words and briefings, which say that all has been told, wait for that.
+  PartitionSet in_arrears_ ABSL_GUARDED_BY(mutex_);
+  bool is_behind_ ABSL_GUARDED_BY(mutex_) = false;
+  // Each has the end of its `unsure_for` in that field.
+  std::vector<std::pair<NodeId, wire::Resigned>> unsent_words_ ABSL_GUARDED_BY(mutex_);
   SettledVersions settled_ ABSL_GUARDED_BY(mutex_);
   Copies copies_ ABSL_GUARDED_BY(mutex_);
   std::optional<LooseCounts> loose_counts_ ABSL_GUARDED_BY(mutex_);

@@ -52,7 +52,11 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
         heads_.of(id).unmerged != first_version(map.partitions[id].fallback.merging);
   const std::vector<Heads::Change> changes = heads_.adopt(map, self);
   PartitionSet lost;
-  for (const Heads::Change& change : changes) lost[change.partition] = change.was.self;
+  PartitionSet turned;
+  for (const Heads::Change& change : changes) {
+    lost[change.partition] = change.was.self;
+    turned[change.partition] = change.was.self != change.now.self;
+  }
   // The copies must hear of that while they are still this node's to tell.
   outbox_.give_up_if([&](const Handout& handout) {
     return std::ranges::any_of(handout.delivery.items,
@@ -65,26 +69,26 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   for (Queue* each : queues_.awake()) {
     Queue& queue = *each;
     const std::string_view name = queue.name;
-    queue.set_led(heads_, now, leases_end);
+    queue.set_led(heads_, turned, now, leases_end);
     if (!queue.turns.idle() && lost[wire::partition_of_line(name)]) queue.turns.resign();
     for (const PartitionId partition : queue.backlog.partitions()) {
       const auto change =
           std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);
       if (change != changes.end() && change->partition == partition) {
-        follow(*change, name, queue, leases_end, now, vouched[partition]);
+        follow(*change, queue, leases_end, now, vouched[partition]);
       }
       if (new_copies[partition]) queue.backlog.retell(partition);
     }
-    tell_copies(name, queue, now);
+    if (!changes.empty()) queue.backlog.catch_up_leased();
   }
+  catch_up(now);
   for (const Heads::Change& change : changes) follow(change, map, leases_end, now);
   for (PartitionId id = 0; id < map.partition_count(); ++id) {
     if (new_copies[id]) tell_of_loose_counts(id, now);
     if (new_copies[id] && !succession_.closed(id)) brief_copies(id);
   }
   outbox_.keep_only(queues_.peers());
-  set_stalled(merges_changed);
-  tend_handovers(now);
+  tend_handovers(now, merges_changed);
   return heads_;
 }
 
@@ -110,23 +114,18 @@ void Registry::follow(const Heads::Change& change, const PartitionMap& map, Time
                                    ? succession_.known_from(change.partition, change.was.since)
                                    : UINT64_MAX;
     const wire::Resigned word{change.partition, change.now.term, unsure_for, forgotten, known_from};
-    if (succession_.is_due(word, change.was)) outbox_.add(change.now.node, word, now);
+    if (succession_.is_due(word, change.was)) send_word(change.now.node, word, now);
   }
 }
 
-void Registry::follow(const Heads::Change& change, std::string_view name, Queue& queue,
-                      Time leases_end, Time now, bool is_vouched) {
+void Registry::follow(const Heads::Change& change, Queue& queue, Time leases_end, Time now,
+                      bool is_vouched) {
+  const Backlog::Heir heir{change.now.up && !change.now.self ? change.now.node : 0,
+                           !change.now.whole, change.was.whole};
   if (change.was.self) {
-    std::vector<wire::Passed> passed =
-        settled_.bound(queue.backlog.resign(change.partition, now, change.was.term));
-    for (wire::Passed& each : passed) each.confirmed &= change.was.whole;
-    if (change.now.up && !change.now.self)
-      outbox_.add(change.now.node, name, passed, now, queue.limit);
-    for (const wire::Passed& each : passed) {
-      if (!change.now.whole) succession_.note_unpassed(change.partition, now + each.lease.time);
-    }
+    queue.backlog.resign(change.partition, now, change.was.term, heir);
   } else if (gathers_counts(change.now)) {
-    outbox_.add(change.now.node, name, queue.backlog.counts_in(change.partition), now);
+    queue.backlog.pass_counts(change.partition, heir);
   }
   if (!change.now.self) return;
   const bool vouches = is_vouched && !change.now.whole;
@@ -138,7 +137,42 @@ void Registry::follow(const Heads::Change& change, std::string_view name, Queue&
   if (is_sole) queue.backlog.open(change.partition);
 }
 
+// Does one slice of the queues' arrears.
+void Registry::catch_up(Time now) {
+  in_arrears_.reset();
+  is_behind_ = false;
+  size_t budget = slice_;
+  for (Queue* queue : queues_.awake()) {
+    queue->catch_up(budget);
+    collect_due(queue->name, *queue, now);
+    queue->backlog.arrears().each_partition(
+        [this](PartitionId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { in_arrears_.set(id); });
+    is_behind_ |= queue->is_behind();
+  }
+  if (is_behind_) LH_PROBE("queue.left_in_arrears");
+  for (auto& [to, word] : std::exchange(unsent_words_, {})) {
+    word.unsure_for -= std::min(word.unsure_for, now);
+    if (is_peer(to)) send_word(to, word, now);
+  }
+}
+
+bool Registry::is_peer(NodeId node) const {
+  return std::ranges::count(queues_.peers(), node, &Member::id) > 0;
+}
+
+void Registry::send_word(NodeId to, wire::Resigned word, Time now) {
+  if (!in_arrears_[word.partition]) return outbox_.add(to, word, now);
+  word.unsure_for += now;
+  unsent_words_.emplace_back(to, std::move(word));
+}
+
 void Registry::tell_copies(std::string_view name, Queue& queue, Time now) {
+  for (const auto& [heir, legacy] : queue.backlog.take_legacies()) {
+    if (heir.lacks_items)
+      succession_.note_unpassed(legacy.lease.item.partition, now + legacy.lease.time);
+    if (is_peer(heir.node))
+      outbox_.add(heir.node, name, settled_.bound({legacy}), now, queue.limit);
+  }
   for (wire::Passed& news : settled_.bound(queue.backlog.take_news(now))) {
     const PartitionId partition = news.lease.item.partition;
     news.term = heads_.of(partition).term;
@@ -162,7 +196,7 @@ void Registry::tell_of_loose_counts(PartitionId partition, Time now) {
 void Registry::brief_copies(PartitionId partition) {
   const Heads::Head& head = heads_.of(partition);
   if (!head.whole) return;
-  briefings_->hear(partition, head.term);
+  if (!in_arrears_[partition]) briefings_->hear(partition, head.term);
   unsent_briefings_.push_back({partition, head.term});
 }
 
@@ -180,10 +214,11 @@ void Registry::send_briefings(absl::FunctionRef<bool(const wire::Briefed&)> must
   const Lock lock(mutex_);
   for (auto word = due.begin(); word != due.end(); ++word) {
     if (heads_.of(word->partition).term != word->term) continue;
-    if (word >= held) {
+    if (word >= held || in_arrears_[word->partition]) {
       unsent_briefings_.push_back(*word);
       continue;
     }
+    briefings_->hear(word->partition, word->term);
     for (const Copies::Other& copy : copies_.of(word->partition)) {
       if (copy.up && copy.in_sync) outbox_.add(copy.node, *word);
     }
@@ -204,10 +239,12 @@ void Registry::set_stalled(const PartitionSet& changed) {
   }
 }
 
-void Registry::tend_handovers(Time now) {
-  set_stalled(copies_.note_late(outbox_.late(now)));
+void Registry::tend_handovers(Time now, PartitionSet stalls_changed) {
+  stalls_changed |= copies_.note_late(outbox_.late(now));
+  set_stalled(stalls_changed);
   settle_handouts(now);
-  if (const std::vector<PartitionId> opened = succession_.open(now); !opened.empty()) {
+  const std::vector<PartitionId> opened = succession_.open(now);
+  if (!opened.empty()) {
     for (Queue* each : queues_.awake()) {
       Queue& queue = *each;
       for (const PartitionId partition : queue.backlog.partitions()) {
@@ -216,10 +253,10 @@ void Registry::tend_handovers(Time now) {
         const bool briefed = briefings_->knows(partition) && head.whole;
         queue.backlog.open(partition, briefed ? 0 : succession_.known_from(partition, head.since));
       }
-      tell_copies(queue.name, queue, now);
     }
-    for (const PartitionId partition : opened) brief_copies(partition);
   }
+  if (stalls_changed.any() || !opened.empty()) catch_up(now);
+  for (const PartitionId partition : opened) brief_copies(partition);
   send_letters(now);
 }
 
@@ -302,7 +339,7 @@ void Registry::hear_words(const wire::Handover& handover) {
     if (!head.up || head.self) continue;
     LH_PROBE("queue.word_asked_for");
     const Duration unsure_for = std::max<Duration>(succession_.unsure_until(partition) - now, 0s);
-    outbox_.add(head.node, {partition, head.term, unsure_for, {}}, now);
+    send_word(head.node, {partition, head.term, unsure_for, {}}, now);
   }
 }
 

@@ -742,5 +742,66 @@ TEST_F(Merges, NothingIsGivenOutUntilAJoinerCanCountIt) {
   EXPECT_TRUE(take(1));
 }
 
+// Nodes 0 and 1 also have many more items of that partition.
+class LongQueue : public Handovers {
+ protected:
+  static constexpr size_t kItems = 5 * kSlice;
+  static constexpr ItemId kLast{0, kItems};
+
+  LongQueue() {
+    set_chain({0, 1}, {0, 1, 2, 3});
+    run(100ms, true);
+    for (const size_t node : {0, 1}) {
+      const Item item{.custody = node == 0 ? Custody::kOpen : Custody::kCopy, .confirmed = true};
+      nodes_[node].with("q", [&](Registry::Queue& queue, Time) {
+        for (Version version = 2; version <= kItems; ++version)
+          queue.backlog.add({0, version}, item);
+      });
+    }
+  }
+
+  // As its lines have them, without making any item catch up.
+  uint64_t listed(size_t node) {
+    const QueueStats stats = nodes_[node].stats()["q"];
+    return stats.ready + stats.taken;
+  }
+
+  const Time began_ = clock_.now();
+};
+
+TEST_F(LongQueue, ANewHeadGoesThroughItInSlicesAndGivesNoCountMeanwhile) {
+  map_.members[0].up = false;
+  set_chain({1}, {1, 2, 3});
+  EXPECT_LE(listed(1), 2 * kSlice);
+  EXPECT_EQ(nodes_[1].inspect({.queue = "q"}).error().code, Errc::kUnavailable);
+  for (uint64_t before = 0; (before = listed(1)) < kItems;) {
+    nodes_[1].tick();
+    ASSERT_GT(listed(1), before);
+    ASSERT_LE(listed(1), before + 2 * kSlice);
+  }
+  run(1s, true);
+  EXPECT_EQ(nodes_[1].inspect({.queue = "q"})->stats.ready, kItems);
+}
+
+TEST_F(LongQueue, AHeadThatHandsItOverPassesOnEveryCountBeforeItsWord) {
+  nodes_[0].with("q",
+                 [&](Registry::Queue& queue, Time) { queue.backlog.find(kLast)->deliveries = 3; });
+  set_chain({1, 0}, {0, 1, 2, 3});
+  EXPECT_GE(listed(0), kItems - 2 * kSlice);
+  EXPECT_FALSE(take(0));
+  for (Item last; last.custody != Custody::kOpen; run(20ms, true)) {
+    nodes_[1].with("q", [&](Registry::Queue& queue, Time) { last = *queue.backlog.find(kLast); });
+    if (last.custody == Custody::kOpen) EXPECT_EQ(last.deliveries, 3);
+    ASSERT_LT(clock_.now(), began_ + 5s);
+  }
+}
+
+TEST_F(LongQueue, TheFirstTakeByStepHasItSortedInSlices) {
+  const wire::Inspect by_step{.queue = "q", .ready_steps = 1};
+  EXPECT_EQ(nodes_[0].inspect(by_step).error().code, Errc::kUnavailable);
+  run(1s, true);
+  EXPECT_EQ(nodes_[0].inspect(by_step)->ready_steps.size(), 1);
+}
+
 }  // namespace
 }  // namespace leasehold::queue

@@ -58,11 +58,13 @@ std::vector<uint64_t> Selection::lowest_steps(size_t most) const {
   return steps;
 }
 
-std::vector<ItemId> Selection::below(uint64_t step) const {
+std::vector<ItemId> Selection::below(uint64_t step, size_t& budget) const {
   std::vector<ItemId> ids;
-  for (auto next = by_step_.begin(); next != by_step_.end() && next->first < step; ++next)
+  for (auto next = by_step_.begin(); next != by_step_.end() && next->first < step && budget > 0;
+       ++next, --budget)
     ids.push_back({next->second.partition, next->second.version});
-  for (auto next = lacking_.begin(); next != lacking_.end() && next->first < step; ++next)
+  for (auto next = lacking_.begin(); next != lacking_.end() && next->first < step && budget > 0;
+       ++next, --budget)
     ids.push_back(next->second);
   return ids;
 }

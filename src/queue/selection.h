@@ -31,7 +31,7 @@ class Selection {
   std::vector<uint64_t> lowest_steps(size_t most) const;
 
   const Steps& lacking() const { return lacking_; }
-  std::vector<ItemId> below(uint64_t step) const;  // Fit or not.
+  std::vector<ItemId> below(uint64_t step, size_t& budget) const;  // Fit or not.
 
  private:
   struct Entry {

@@ -13,11 +13,17 @@ using cluster::Locked;
 using wire::Status;
 using Queue = Registry::Queue;
 
+constexpr Duration kBetweenSlices = 1ms;  // Clients have the queues to themselves meanwhile.
 constexpr Duration kWithheldFor = 50ms;
 constexpr Duration kOutgrownFor = 2 * wire::kLongestWaitForATurn;  // Its writer says so after each.
 constexpr Duration kLongestTick = 500ms;
 constexpr Duration kTimeToCatchUp = 2s;
 constexpr const char* kLapsed = "the node's membership has lapsed";
+
+void refuse(const cluster::Waiter& waiter, const Error& error) {
+  waiter.reply(error.code == Errc::kUnavailable ? Status::kBusy : Status::kInvalid, 0,
+               error.message);
+}
 
 // It is all zeros if there is none.
 JobRecord job_of_queue(cluster::Engine& engine, std::string_view name) {
@@ -137,7 +143,7 @@ void Service::send_briefings() {
 
 void Service::tick(Context& context) {
   context.guard.unlock();
-  registry_.tick();
+  if (registry_.tick()) engine_->tick_within(kBetweenSlices);
   send_briefings();
   follow_up(context);
   assembler().tick(context);
@@ -339,7 +345,11 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     if (queue.matcher.abandoned(request.claim)) return;
     if (agreed = queue.check_asker(); !agreed.ok()) return;
-    queue.drop_unfinished(request.min_step);
+    if (!queue.prepare(request.by_step, registry_.slice())) {
+      agreed = Error{Errc::kUnavailable, kCatchingUp};
+      return;
+    }
+    queue.drop_unfinished(request.min_step, registry_.slice());
     // A take that does not wait must find a put that has returned, and may overtake its
     // confirmation.
     if (request.wait <= 0s && request.via != wire::Take::Via::kLead)
@@ -370,7 +380,7 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
     queue.matcher.dispatch(queue.supply(now), now);
   });
   if (!known || parked) return;
-  if (!agreed.ok()) return waiter.reply(Status::kInvalid, 0, agreed.error().message);
+  if (!agreed.ok()) return refuse(waiter, agreed.error());
   deliver(context, request, picks, delivery);
   Handout handout{std::move(holder), request.claim, std::move(delivery), std::move(waiter)};
   handout.delivery.items.empty() ? answer(handout) : registry_.send(std::move(handout));
@@ -596,6 +606,7 @@ void Service::on(Context& context, const wire::Admit& request, Waiter& waiter) {
       return waiter.reply_to<wire::Admit>({});
   }
   with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
+    if (queue.is_changing_hands()) return waiter.reply(Status::kBusy, 0, kCatchingUp);
     wire::Admit as_begun = request;
     if (queue.assemblies.find(earlier) != nullptr) as_begun.item = earlier;
     queue.quota.ask(as_begun, waiter, now);
@@ -608,8 +619,7 @@ void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& wai
   if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
   const Result<wire::Inspection> seen = registry_.inspect(request);
   if (seen.ok() && request.checks_readers) announced_readers_.hear(request);
-  seen.ok() ? waiter.reply_to<wire::Inspect>(*seen)
-            : waiter.reply(Status::kInvalid, 0, seen.error().message);
+  seen.ok() ? waiter.reply_to<wire::Inspect>(*seen) : refuse(waiter, seen.error());
 }
 
 void Service::on(Context& context, const wire::Tend& request, Waiter& waiter) {
@@ -663,7 +673,7 @@ void Service::on(Context& context, const wire::Decided& /*request*/, Waiter& wai
 
 void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {
   with_queue(notice.queue, waiter, [&](Queue& queue, Time now) {
-    queue.drop_unfinished(notice.min_step);
+    queue.drop_unfinished(notice.min_step, registry_.slice());
     queue.matcher.hear(notice, now);
     queue.matcher.dispatch(queue.supply(now), now);
   });

@@ -15,8 +15,8 @@ namespace leasehold::queue {
 
 class Service final : public cluster::QueueService {
  public:
-  explicit Service(const Clock& clock)
-      : registry_(clock), receipts_(clock, standbys_), clock_(clock) {}
+  explicit Service(const Clock& clock, size_t slice = kSlice)
+      : registry_(clock, slice), receipts_(clock, standbys_), clock_(clock) {}
 
   // Call these two in this order, on either side of opening the store.
   void observe(store::Options& options);

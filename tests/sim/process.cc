@@ -217,7 +217,7 @@ Process::Process(Fleet& fleet, Machine& machine)
       machine_(machine),
       life_(std::make_shared<Life>(Life{machine.host})),
       crossings_(fleet.world),
-      queues_(machine.clock),
+      queues_(machine.clock, fleet.setting.queue_slice()),
       etcd_(fleet.etcd, wiring()) {
   World& world = fleet.world;
   const segment::Header& header = machine.segment->header();

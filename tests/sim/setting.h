@@ -77,6 +77,9 @@ struct Setting {
                        log_entries);
   }
 
+  // A few items must often be too many for one slice.
+  size_t queue_slice() const { return checkpoint_at == 0 ? 2 : checkpoint_at < 0.1 ? 16 : 8192; }
+
   bool lone;
   int copies;
   size_t nodes;

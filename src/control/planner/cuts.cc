@@ -61,7 +61,8 @@ class Cuts {
     }
     choose_the_rest();
     for (const auto& [member, urgency] : chosen_) {
-      if (urgency != Urgency::kPingsFail && may_be_busy(member)) judge_.note(member, all_[member].waited);
+      if (urgency != Urgency::kPingsFail && may_be_busy(member))
+        judge_.note(member, all_[member].waited);
     }
     for (const auto& [member, urgency] : chosen_) {
       if (!map_.members[member].up || is_excused(member)) continue;
