@@ -11,4 +11,4 @@ Meanwhile a release, a renewal or a withdrawal of an expired lease closes one of
 
 **Test.** `ReadCounts.AClaimThatLapsesInAStallCountsUnlessItsReleaseWasWaiting`.
 
-**Cost.** Such objects become evictable 0.3 s after the stall. A stall of over 4 s still voids the open claims, since clients may have given their connections up.
+**Cost.** Such objects become evictable 0.3 s after the stall. A stall of over 4 s still voids the open claims, since clients may have given their connections up. One that costs the node its membership [voids those that lapse near it](bug-what-the-fixes-of-counts-broke.md).

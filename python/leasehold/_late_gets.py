@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from leasehold._errors import Unavailable
+from leasehold._errors import Error, Unavailable
 from leasehold._native import Client, _Getter
 
 _GETS = ("get", "get_many", "get_into", "get_many_into")
@@ -57,6 +57,11 @@ class Get:
         raise AssertionError(self._name)
 
 
+def _again(get: Get, reads: list[tuple[bytes, int, int | None]], may_wait: bool) -> list[Any]:
+    keys, indices, _ = zip(*reads, strict=True)
+    return get.again(list(keys), list(indices), may_wait)
+
+
 class LateGets(Exception):
     """It is raised in place of the result, if no read of the function has counted."""
 
@@ -68,7 +73,7 @@ class LateGets(Exception):
             self._by_get.setdefault(get, []).append((key, index, place))
 
     def read(self) -> list[Any]:
-        return list(self._values(may_wait=True))
+        return [value for get, reads in self._by_get.items() for value in _again(get, reads, True)]
 
     def result_with(self, values: list[Any]) -> Any:
         self._fill(iter(values))
@@ -85,18 +90,25 @@ class LateGets(Exception):
 
     def result_at_once(self) -> Any:
         """For when other reads have counted, so that the result must reach the caller."""
-        try:
-            self._fill(self._values(may_wait=False))
-        except Exception as cause:
-            error = Unavailable("a read came too late to count, and no newer value could be had")
-            error.results = [self._result]
-            raise error from cause
-        return self._result
-
-    def _values(self, may_wait: bool) -> Iterator[Any]:
+        values: list[Any] = []
+        causes: list[Exception] = []
         for get, reads in self._by_get.items():
-            keys, indices, _ = zip(*reads, strict=True)
-            yield from get.again(list(keys), list(indices), may_wait)
+            try:
+                values += _again(get, reads, False)
+            except Exception as cause:
+                causes.append(cause)
+                if isinstance(cause, Error) and cause.reason == "read_unconfirmed":
+                    values += cause.results or [cause]
+                else:
+                    values += [None] * len(reads)
+        self._fill(iter(values))
+        if not causes:
+            return self._result
+        error = Unavailable("a read came too late to count, and no newer value could be had")
+        error.results = [self._result]
+        if isinstance(causes[0], Error):
+            error.reason, error.value = causes[0].reason, causes[0].value
+        raise error from causes[0]
 
     def _places(self) -> Iterator[int | None]:
         return (place for reads in self._by_get.values() for _, _, place in reads)

@@ -93,7 +93,8 @@ nb::object late_gets_of(nb::handle result, std::span<const Uncounted> reads) {
 nb::object count_for(nb::object result, HeldReads reads) {
   const bool has_used_reads = !reads.all_have_places() && count_the_likely_late(result, reads);
   const Counted counted = reads.count(reads.all_can_be_got_again());
-  const nb::object made = result;
+  const bool is_list = !counted.uncounted.empty() && PyList_CheckExact(result.ptr());
+  const nb::object made = is_list ? result.attr("copy")() : result;
   counted.take_values_out(result);
   for (const Uncounted& read : counted.uncounted) {
     if (read.is_late() && read.place != kNowhere && read.origin.get) continue;

@@ -37,7 +37,11 @@ nb::object read(PyLease& self) {
   nb::object bytes = new_bytes(self.lease().size());
   const MutableBytes target = contents(bytes);
   return read_under(
-      self, 0, [&] { return self.lease().read_into(target); }, [&](uint64_t) { return bytes; });
+      self, 0, [&] { return self.lease().read_into(target); },
+      [&](uint64_t) {
+        self.note_value(bytes);
+        return bytes;
+      });
 }
 
 nb::object read_into(PyLease& self, nb::handle buffer, Strict<int64_t> offset) {
@@ -134,11 +138,12 @@ void PyLease::enter() {
     renewed_.emplace(holding);
 }
 
-bool PyLease::release() {
-  absl::Cleanup let_go = [&] {
-    take(renewed_);
-    lease_.release();
-  };
+void PyLease::note_value(nb::handle value) {
+  if (entered_ && lease_.counted()) value_ = nb::borrow(value);
+}
+
+void PyLease::prepare_release() {
+  const std::optional<client::Pin> until_checked = take(renewed_);
   OwedCheck owed;
   const bool is_due = lease_.will_count() && lease_.outcome() == ReadOutcome::kNone;
   if (is_due) owed = owed_check_;
@@ -147,8 +152,13 @@ bool PyLease::release() {
     if (!view.is_in_use()) owed.take_over(view.owed_check);
     if (is_due && view.owed_check) owed = view.owed_check;
   }
-  std::exchange(owed, {}).make();
-  std::move(let_go).Invoke();
+  owed.make();
+}
+
+bool PyLease::release() {
+  absl::Cleanup if_the_check_fails = [&] { lease_.release(); };
+  prepare_release();
+  std::move(if_the_check_fails).Cancel();
   return lease_.release();
 }
 
@@ -165,6 +175,7 @@ void PyLease::abandon() {
 // One check covers every view, since they share a lease.
 void PyLease::leave(nb::handle raised) {
   entered_ = false;
+  const nb::object value = std::exchange(value_, {});
   const std::vector<nb::object> views = std::exchange(views_, {});
   absl::Cleanup let_go = [&] {
     for (const nb::object& view : views) nb::inst_ptr<PyView>(view)->close();
@@ -179,7 +190,10 @@ void PyLease::leave(nb::handle raised) {
   client::Holding& holding = client::Internals::holding(lease_);
   holding.counts_as_a_get = raised.is_none();
   std::move(let_go).Invoke();
-  if (raised.is_none()) unwrap(holding.result_of_count());
+  Counted counted;
+  counted.note(holding, kAlone);
+  if (raised.is_none() && !counted.uncounted.empty())
+    raise_object(counted.uncounted[0].exception(value ? value : nb::none()));
 }
 
 void bind_lease(nb::module_& module) {

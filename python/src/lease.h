@@ -19,8 +19,11 @@ class PyLease {
   Lease& lease() { return lease_; }
   const std::string& key() const { return key_; }
   nanobind::object view();
-  // It first makes the check that is owed for its views, since a read that fails it must not count.
+  // Ends the renewals, and makes the check that is owed for its views, since a read that fails it
+  // must not count.
+  void prepare_release();
   bool release();
+  void note_value(nanobind::handle value);  // For an error that its `with` may raise.
   void release_unread();
   void abandon();
   void enter();
@@ -35,6 +38,7 @@ class PyLease {
   // Within `with`, for a `reads` object. Its node can count a replaced value only under a live
   // lease.
   std::optional<client::Pin> renewed_;
+  nanobind::object value_;
   std::vector<nanobind::object> views_;
   OwedCheck owed_check_;  // For those that the caller has dropped.
 };

@@ -161,10 +161,19 @@ class ReadMany {
 bool release_many(const PyClient& self, nb::handle leases) {
   const nb::tuple items = to_tuple(leases);
   std::vector<Lease*> held;
+  bool views_were_good = true;
   for (const nb::handle item : items) {
-    if (!item.is_none() && !PyExceptionInstance_Check(item.ptr())) held.push_back(&to_lease(item));
+    if (item.is_none() || PyExceptionInstance_Check(item.ptr())) continue;
+    held.push_back(&to_lease(item));
+    try {
+      nb::cast<PyLease&>(item).prepare_release();
+    } catch (const nb::python_error& error) {
+      if (!is_error(error.value())) throw;
+      views_were_good = false;
+    }
   }
-  return self.run([&](const Client& c) { return c.release_many(std::span<Lease* const>(held)); });
+  return self.run([&](const Client& c) { return c.release_many(std::span<Lease* const>(held)); }) &&
+         views_were_good;
 }
 
 bool release(const PyClient& self, nb::handle token) {

@@ -830,6 +830,7 @@ TEST_F(ReadCounts, CountsPassTheFillOfTheirValueAndOtherWritesDoNot) {
   }
   EXPECT_EQ(sent_.kind, Kind::kRemove);
   EXPECT_EQ(put->status, std::nullopt);
+  EXPECT_EQ(look_up(), Status::kAbsent);
 }
 
 TEST_F(ReadCounts, ARepeatCostsAWriteOnlyIfTheCountWasNeverAcknowledged) {

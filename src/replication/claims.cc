@@ -76,7 +76,15 @@ void note_attendance(Attendance& node, Time now, bool is_member) {
   const Duration gap = now - std::exchange(node.looked_at, now);
   if (gap > kShortStall) node.woke_at = now;
   if (gap > kStall) node.caught_up_at = now + kTimeToCatchUp;
+  if (gap > kStall && !is_member) node.left_out_at = now;
   if (gap > kLongStall || (!is_member && now - node.woke_at > kTimeToRejoin)) node.absent_at = now;
+}
+
+// Whether the node may have missed that one of them was given back. Clients hold their releases
+// back from a node that has left the map.
+bool is_in_doubt(const OpenClaims& claims, const Attendance& node) {
+  return claims.since < node.absent_at ||
+         (claims.since < node.left_out_at && claims.lapse_at < node.left_out_at + kTimeToRejoin);
 }
 
 // The timer may not have noticed the stall yet.
@@ -202,7 +210,7 @@ void lapse_claims(const Locked& any) {
     if (books.lapses.begin()->first > now) return;
     const CountedId id = books.lapses.extract(books.lapses.begin()).value().second;
     const OpenClaims claims = std::move(books.claims.extract(id).mapped());
-    if (claims.since < books.attendance.absent_at) {
+    if (is_in_doubt(claims, books.attendance)) {
       LH_PROBE("counts.claim_in_doubt");
       continue;
     }

@@ -27,6 +27,7 @@ struct Attendance {
   Time looked_at{0};
   Time woke_at{0};       // From a stall, however short.
   Time caught_up_at{0};  // With the releases that waited in its sockets during a longer one.
+  Time left_out_at{0};   // It woke from one with its membership lapsed.
   Time absent_at{0};     // Cut off, or stalled for long.
 };
 

@@ -344,7 +344,8 @@ bool Holding::release_by(const wire::TokenBytes& shown) {
     const Lock lock(mutex_);
     const auto renewed = std::span(shown_).first(shown_before_renewal_);
     is_outdated = std::ranges::find(renewed, shown) != renewed.end();
-    if (is_outdated || !core.options.release) add_count(true, is_outdated);
+    if (is_outdated || stage_ == Stage::kGone || !core.options.release)
+      add_count(true, is_outdated);
   }
   const std::optional<wire::Release> release = is_outdated ? std::nullopt : end();
   send(release);

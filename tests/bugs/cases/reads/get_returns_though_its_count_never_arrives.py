@@ -2,7 +2,7 @@
 the value, and so does another reader's once the lease has ended.
 
 --control cuts only the answers. To the reader that is the same, but the count has arrived: a get
-that failed there would lose the object.
+whose error lacked the value would lose the object.
 """
 
 import leasehold
@@ -19,5 +19,10 @@ proxy = rig.Proxy(node.address)
 second = node.client(timeout=20)
 second.put("key", b"rollout", reads=1)
 first = leasehold.Client(proxy.address, "tcp", 2)
-got = [*first.get_many(["key"], decode=cut, return_exceptions=True), second.get("key")]
-rig.verdict(got.count(b"rollout") != 1, f"the two readers got {got}")
+(error,) = first.get_many(["key"], decode=cut, return_exceptions=True)
+told = getattr(error, "reason", None), getattr(error, "value", None)
+other = second.get("key")
+rig.verdict(
+    told != ("read_unconfirmed", b"rollout") or other != (None if rig.CONTROL else b"rollout"),
+    f"the first reader got {error!r} with {told}, and the second {other}",
+)
