@@ -130,6 +130,24 @@ TEST_F(Runs, AnObjectIsHeldUntilEveryLeaseOfARunIsReleasedHoweverOftenTheOthersA
   EXPECT_EQ(store_.count(store::kReleases), all.size() + 1);
 }
 
+TEST_F(Runs, AClientThatHasGoneHasOnlyItsReleasesServed) {
+  ASSERT_TRUE(store_.put("key", "value"));
+  std::string left;
+  wire::append_request(left, 1, wire::Lookup{"key"});
+  wire::append_request(left, 2, wire::Put{.key = "late", .size = 4});
+  left.append("....").append(sizeof(uint32_t), '.');
+  wire::append_request(left, 0, lease("key", 1)[0]);
+  session_.note_abandoned();
+  {
+    Context context{store::Guard(*store_), evictor_, *this};
+    EXPECT_EQ(session_.feed(context, as_bytes(left)), left.size());
+  }
+  EXPECT_FALSE(session_.broken());
+  EXPECT_EQ(out_, "");
+  EXPECT_FALSE(leased());
+  EXPECT_EQ(engine_.replica.requests_shed, 2);
+}
+
 TEST_F(Runs, WritesOfOneKeyApplyInOrderAndALaterRequestSeesThem) {
   std::string frames;
   for (int i = 0; i < 200; ++i) frames += put_frame(std::to_string(i % 50), std::to_string(i));

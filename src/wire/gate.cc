@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include "base/error.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr uint32_t kMaxHello = 1024;
 constexpr size_t kMaxName = 128;
 constexpr Duration kGreetingTime = 10s;
+constexpr Duration kBetweenWarnings = 10s;
 // A crowd of starting clients makes the host busy, and each thread gets only its share of a core.
 constexpr size_t kGreeters = 4;
 
@@ -24,14 +26,18 @@ constexpr size_t kGreeters = 4;
 
 class Gate::Greeting final : public Connection {
  public:
-  Greeting(Gate& gate, Fd socket, bool local)
-      : Connection(Channel(std::move(socket))), gate_(gate), local_(local) {
+  Greeting(Gate& gate, Loop& greeter, Fd socket, bool local)
+      : Connection(Channel(std::move(socket))), gate_(gate), greeter_(greeter), local_(local) {
     append_request(out_.text(), 0, challenge_);
   }
 
  private:
   size_t on_bytes(Bytes bytes) override {
-    tls_ ? advance_tls(bytes) : read_hello(bytes);
+    if (place_) {
+      close();  // Nothing may follow the hello until it has its reply.
+    } else {
+      tls_ ? advance_tls(bytes) : read_hello(bytes);
+    }
     return bytes.size();
   }
 
@@ -100,12 +106,28 @@ class Gate::Greeting final : public Connection {
   }
 
   void admit() {
-    if (!gate_.begin_welcome(hello_.role))
-      return refuse(Status::kBusy, "the node has as many connections as --max-connections allows");
+    if (!gate_.begin_welcome(hello_.role)) {
+      return refuse(Status::kBusy,
+                    "the node has as many connections as --max-connections allows, or its limit on "
+                    "open files");
+    }
+    if (hello_.role != Role::kControl) return pass();
+    place_ = gate_.turnstile_->enter([&greeter = greeter_, weak = weak_from_this()] {
+      greeter.post([weak] {
+        const auto self = std::static_pointer_cast<Greeting>(weak.lock());
+        if (self && self->place_) self->pass();
+      });
+    });
+    if (place_->had_turn_at_once()) pass();
+  }
+
+  void pass() {
+    std::shared_ptr<void> place = std::move(place_);
     hello_.lifeline_key = random_value<uint64_t>();
     Result<Channel> channel = welcome();
     hello_.name.resize(std::min(hello_.name.size(), kMaxName));
-    if (!channel.ok()) refuse(Status::kBusy, channel.error().message);
+    channel.ok() ? channel->keep_until_served(std::move(place))
+                 : refuse(Status::kBusy, channel.error().message);
     gate_.end_welcome(std::move(channel), hello_);
   }
 
@@ -148,10 +170,15 @@ class Gate::Greeting final : public Connection {
   }
 
   void on_silence(Duration /*silence*/) override {
-    if (boot_time() - accepted_at_ > kGreetingTime) close();
+    if (!place_ && boot_time() - accepted_at_ > kGreetingTime) close();
+  }
+
+  void on_closed() override {
+    if (std::exchange(place_, nullptr)) gate_.end_welcome(Error{Errc::kUnavailable, ""}, hello_);
   }
 
   Gate& gate_;
+  Loop& greeter_;
   bool local_;
   Time accepted_at_ = boot_time();
   Medium medium_ = medium_of(channel_.socket());
@@ -162,6 +189,7 @@ class Gate::Greeting final : public Connection {
   Hello hello_;
   std::string secret_;  // The one that the hello claims.
   std::unique_ptr<Tls> tls_;
+  std::shared_ptr<Turnstile::Place> place_;  // While it waits for its welcome.
 };
 
 Gate::Gate(Options options)
@@ -189,6 +217,7 @@ Result<std::unique_ptr<Gate>> Gate::open(Fd tcp, Options options) {
   }
   while (gate->greeters_.size() < kGreeters)
     gate->greeters_.emplace_back("gate", Loop::Hooks{}).start();
+  gate->files_at_start_ = std::max(Fd(dup(gate->stop_.get())).get(), 0);  // The first free number.
   gate->acceptor_ = std::thread(&Gate::accept_all, gate.get());
   return gate;
 }
@@ -203,8 +232,16 @@ void Gate::accept_all() {
                                  {local_.get(), POLLIN},
                                  {stop_.get(), POLLIN},
                                  {file_ ? file_->socket().get() : -1, POLLIN}}};
-  while (watched[2].revents == 0) {
+  for (Time short_at = -kBetweenWarnings; watched[2].revents == 0;) {
     if (poll(watched.data(), watched.size(), -1) <= 0) continue;
+    // The kernel keeps the rest in line, until some greetings have been refused or have lapsed.
+    if (!has_files_to_greet()) {
+      const Time now = boot_time();
+      if (now - std::exchange(short_at, now) > kBetweenWarnings)
+        spdlog::warn("cannot accept a connection yet; raise the limit on open files");
+      std::this_thread::sleep_for(5ms);
+      continue;
+    }
     if (watched[0].revents != 0) accept_one(tcp_, false);
     if (watched[1].revents != 0) accept_one(local_, true);
     if (watched[3].revents != 0) accept_one(file_->socket(), true);
@@ -221,20 +258,38 @@ void Gate::accept_one(const Fd& listener, bool local) {
   Loop& greeter = greeters_[accepted_++ % kGreeters];
   if (greeter.connections() >= options_.max_connections / kGreeters + 1024) return;
   if (!local) tune_tcp(socket);
-  greeter.add(std::make_shared<Greeting>(*this, std::move(socket), local));
+  greeter.add(std::make_shared<Greeting>(*this, greeter, std::move(socket), local));
+}
+
+// Clients leave two such parts of the files that are left for connections, and greetings leave one.
+size_t Gate::files_less(size_t parts) const {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const size_t files = limit.rlim_cur - std::min<size_t>(limit.rlim_cur, files_at_start_);
+  return files - parts * std::min<size_t>(files / 16, 1024);
+}
+
+bool Gate::has_files_to_greet() const {
+  size_t files = options_.connections();
+  for (const Loop& greeter : greeters_) files += greeter.connections();
+  return files < files_less(1);
+}
+
+size_t Gate::most_with_clients() const {
+  return std::min(options_.max_connections + std::min(options_.peers(), options_.peer_allowance()),
+                  files_less(2));
 }
 
 size_t Gate::places_for_clients() const {
-  const size_t all =
-      options_.max_connections + std::min(options_.peers(), options_.peer_allowance());
+  const size_t all = most_with_clients();
   return all - std::min(all, options_.connections());
 }
 
 bool Gate::begin_welcome(Role role) {
   const Lock lock(mutex_);
-  const size_t allowance = options_.peer_allowance();
-  const size_t extra = role >= Role::kPeer ? allowance : std::min(options_.peers(), allowance);
-  if (options_.connections() + welcoming_ >= options_.max_connections + extra) return false;
+  const size_t most = role >= Role::kPeer ? options_.max_connections + options_.peer_allowance()
+                                          : most_with_clients();
+  if (options_.connections() + welcoming_ >= most) return false;
   ++welcoming_;
   return true;
 }

@@ -1,5 +1,8 @@
 // Accepts connections and runs the handshake, on threads of its own, so that fetch connections can
 // open while the control threads are busy. Nothing passes it without proving a secret.
+//
+// Invariant: clients get control connections only as fast as the loops take them up, and leave some
+// of the process's files to its peers. Peers, health checks and fetches never wait behind them.
 #pragma once
 
 #include <deque>
@@ -8,6 +11,7 @@
 #include "wire/loop.h"
 #include "wire/messages.h"
 #include "wire/socket.h"
+#include "wire/turnstile.h"
 
 namespace leasehold::wire {
 
@@ -36,6 +40,8 @@ class Gate {
     std::function<void(Channel, const Hello&)> admit;  // One call at a time.
   };
 
+  static constexpr size_t kMostUnserved = 128;  // Welcomed, and yet to be taken up by a loop.
+
   // `tcp` is a bound socket, or empty for a gate that is only local.
   static Result<std::unique_ptr<Gate>> open(Fd tcp, Options options);
   explicit Gate(Options options);
@@ -46,8 +52,11 @@ class Gate {
 
   void accept_all();
   void accept_one(const Fd& listener, bool local);
+  size_t files_less(size_t parts) const;
+  bool has_files_to_greet() const;
+  size_t most_with_clients() const;
   size_t places_for_clients() const;  // That are free.
-  // Holds one of the `max_connections` while a welcome is sent. Each true needs one end_welcome().
+  // Holds one of the `max_connections` until a welcome is sent. Each true needs one end_welcome().
   bool begin_welcome(Role role);
   void end_welcome(Result<Channel> channel, const Hello& hello);
 
@@ -59,8 +68,10 @@ class Gate {
   Fd stop_;
   Mutex mutex_;
   size_t welcoming_ ABSL_GUARDED_BY(mutex_) = 0;
+  const std::shared_ptr<Turnstile> turnstile_ = std::make_shared<Turnstile>(kMostUnserved);
   std::deque<Loop> greeters_;
   size_t accepted_ = 0;
+  size_t files_at_start_ = 0;
   std::thread acceptor_;
 };
 

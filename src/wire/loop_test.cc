@@ -64,6 +64,78 @@ TEST(LoopTest, HearsASenderWhoseLargeValueOnlyTrickles) {
 }
 
 // The loop has no timer while it is empty.
+// A pair of sockets, one end of which a loop may serve.
+struct Ends {
+  Ends() {
+    std::array<int, 2> ends{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+    own = Fd(ends[0]);
+    served = Fd(ends[1]);
+  }
+
+  Fd own;
+  Fd served;
+};
+
+class Calling final : public Connection {
+ public:
+  Calling(Fd socket, bool is_urgent, std::function<void(bool is_abandoned)> on_read)
+      : Connection(Channel(std::move(socket))), is_urgent_(is_urgent), on_read_(std::move(on_read)) {}
+
+ private:
+  size_t on_bytes(Bytes bytes) override {
+    on_read_(is_abandoned());
+    return bytes.size();
+  }
+  bool urgent() const override { return is_urgent_; }
+
+  bool is_urgent_;
+  std::function<void(bool)> on_read_;
+};
+
+// A slower machine only has the loop look at its peer more often.
+TEST(LoopTest, ServesAPeerBeforeTheClientsThatWereWaiting) {
+  constexpr int kClients = 100;
+  std::vector<Ends> clients(kClients);
+  Ends peer;
+  int served = 0;
+  int served_before_the_peer = 0;
+  std::latch done(kClients + 1);
+  Loop loop("test", {});
+  loop.add(std::make_shared<Calling>(std::move(peer.served), true, [&](bool /*is_abandoned*/) {
+    served_before_the_peer = served;
+    done.count_down();
+  }));
+  for (Ends& client : clients) {
+    ASSERT_EQ(send(client.own.get(), "x", 1, 0), 1);
+    loop.add(std::make_shared<Calling>(std::move(client.served), false, [&](bool /*is_abandoned*/) {
+      if (served++ == 0) send(peer.own.get(), "x", 1, 0);
+      std::this_thread::sleep_for(2ms);
+      done.count_down();
+    }));
+  }
+  loop.start();
+  done.wait();
+  loop.stop();
+  EXPECT_LE(served_before_the_peer, 4);
+}
+
+TEST(LoopTest, SaysWhichBytesWereLeftByASenderThatHasGone) {
+  for (const bool has_gone : {false, true}) {
+    Ends ends;
+    ASSERT_EQ(send(ends.own.get(), "x", 1, 0), 1);
+    if (has_gone) ends.own = {};
+    std::latch done(1);
+    Loop loop("test", {});
+    loop.add(std::make_shared<Calling>(std::move(ends.served), false, [&](bool is_abandoned) {
+      EXPECT_EQ(is_abandoned, has_gone);
+      done.count_down();
+    }));
+    loop.start();
+    done.wait();
+  }
+}
+
 TEST(LoopTest, NoticesSilenceAgainOnceItHasAConnection) {
   Loop loop("test", {});
   loop.start();

@@ -2,6 +2,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <deque>
 #include <future>
 
 #include "base/random.h"
@@ -216,6 +217,45 @@ TEST(Gate, GivesPeersTheirAllowanceAndNoMore) {
   EXPECT_TRUE(gets_in(Role::kControl));
   EXPECT_FALSE(gets_in(Role::kControl));
   for (const bool expected : {true, true, false}) EXPECT_EQ(gets_in(Role::kPeer), expected);
+}
+
+TEST(Gate, WelcomesClientsOnlyAsTheyAreTakenUpAndAllOthersAtOnce) {
+  wire::Listener listener = must(wire::bind_tcp(own_host() + ":0"));
+  Mutex mutex;
+  std::deque<wire::Channel> unserved;
+  std::atomic<size_t> clients = 0;
+  const auto admit = [&](wire::Channel channel, const wire::Hello& hello) {
+    if (hello.role != Role::kControl) return;
+    const Lock lock(mutex);
+    unserved.push_back(std::move(channel));
+    ++clients;
+  };
+  const auto gate = must(wire::Gate::open(std::move(listener.socket),
+                                          {.incarnation = random_value<uint64_t>(),
+                                           .max_connections = 1000,
+                                           .connections = [] { return 0; },
+                                           .admit = admit}));
+  const std::string address = listener.address.text();
+  for (size_t i = 0; i < wire::Gate::kMostUnserved; ++i) const Raw client(address, Role::kControl);
+  const auto say_hello = [&] {
+    Raw raw(address);
+    wire::Hello hello;
+    hello.proof = wire::prove("", Medium::kTcp, receive<wire::Challenge>(raw), hello);
+    raw.send(Raw::frame(hello));
+    return raw;
+  };
+  say_hello();  // It leaves the line again.
+  const Raw waiting = say_hello();
+  // Each greeter has several of these after it has read those hellos.
+  for (int i = 0; i < 8; ++i) {
+    for (const Role role : {Role::kPeer, Role::kHealth, Role::kFetch}) const Raw other(address, role);
+  }
+  EXPECT_EQ(clients, wire::Gate::kMostUnserved);
+  {
+    const Lock lock(mutex);
+    for (wire::Channel& each : unserved) each.note_served();
+  }
+  EXPECT_EQ(waiting.reply().value().header.status, Status::kOk);
 }
 
 TEST(Gate, LeavesClientsTheirConnectionsWhenPeersCameFirst) {
