@@ -29,7 +29,7 @@ class OrderedPuts {
   OrderedPuts(Core& core, std::span<const PutItem> items)
       : schedule(
             items.size(), [this](Put put) { return chain_of(put); },
-            core.part<client::Placement>().avoided),
+            core.part<client::Placement>().slow_for_weights),
         core_(core),
         items_(items) {}
 

@@ -14,6 +14,7 @@ constexpr Duration kLeastLate = 250ms;
 // The nodes of a late put are avoided together, for this many times as long as it is late. One node
 // alone cannot be judged: a slow one is quick with a few puts, and its partners are late with it.
 constexpr int kAvoidedFor = 10;
+constexpr Duration kLongestAvoided = 1min;
 
 }  // namespace
 
@@ -32,12 +33,17 @@ std::optional<PutSchedule::Put> PutSchedule::begin_next(Time now) {
       ++on_time;
       continue;
     }
-    avoided_.add(attempt.chain, now + kAvoidedFor * (age - late), now);
+    // A wait for room says nothing of how quick the nodes are.
+    const bool waits = attempt.put.turns > 0;
+    if (!waits)
+      avoided_.add(attempt.chain, now + std::min(kAvoidedFor * (age - late), kLongestAvoided), now);
     const bool stuck = age >= (2 + attempt.looks) * late && items_.size() - left_ >= kOnTheirWay;
     if (!stuck || attempt.hedged || is_stored(attempt.put.item)) continue;
     ++attempt.looks;
     const std::optional<Choice> other = choose_key(attempt.put.item, now);
-    if (!other || other->avoided_until >= avoided_.until(attempt.chain, now)) continue;
+    if (!other || (waits ? other->avoided_until > now
+                         : other->avoided_until >= avoided_.until(attempt.chain, now)))
+      continue;
     attempt.hedged = true;
     return begin(*other, now);
   }
@@ -52,7 +58,7 @@ void PutSchedule::note_stored(Put put, Time now) {
   const Attempt attempt = end(put);
   full_.erase(attempt.chain);
   // Once all have begun, only the slowest are left to end.
-  if (!attempt.hedged && next_ < items_.size()) usual_ += (now - attempt.begun - usual_) / 8;
+  if (!attempt.hedged && put.turns == 0 && next_ < items_.size()) usual_ += (now - attempt.begun - usual_) / 8;
   if (is_stored(put.item)) return;
   items_[put.item].stored_under = put.spare;
   --left_;

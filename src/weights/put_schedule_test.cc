@@ -128,6 +128,16 @@ TEST(PutSchedule, GoesRoundFullNodesAfterOneRefusalFromEachChain) {
   EXPECT_EQ(refusals, 2);
 }
 
+TEST(PutSchedule, AvoidsNoChainForAWaitForRoom) {
+  client::Avoided avoided;
+  PutSchedule schedule(
+      1, [](Put /*put*/) { return NodeSet{0}; }, avoided);
+  ASSERT_TRUE(schedule.note_full(schedule.begin_next(Time(0)).value()));
+  ASSERT_GT(schedule.begin_next(Time(0)).value().turns, 0);
+  EXPECT_FALSE(schedule.begin_next(30s));
+  EXPECT_FALSE(avoided.any(30s));
+}
+
 TEST(PutSchedule, SharesTheWaitAmongChainsOnceAllAreFull) {
   for (const int chains : {1, 2, 4}) {
     client::Avoided avoided;

@@ -54,6 +54,7 @@ class Placement {
                                         uint64_t random) const;
 
   Avoided avoided;
+  Avoided slow_for_weights;  // A publish saturates links, and so finds chains late that are well.
   FreshKeys fresh_keys;
   Patience patience;
   Spilling spilling;

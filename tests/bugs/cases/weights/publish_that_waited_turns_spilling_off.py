@@ -4,8 +4,6 @@ Looks for unread values that were evicted from its host's pair, while the other 
 --control has the sampler finish before the publish, which then does not wait.
 """
 
-# marks: open
-
 import threading
 import time
 
