@@ -234,6 +234,7 @@ void Connection::complete(uint32_t id, const wire::Frame& frame, Time now) {
   if (request.prompt) --stream_.replies_due;
   if (request.effect == Effect::kLease) --stream_.grants_due;
   stream_.silent_since = now;
+  stream_.endpoint->note_heard();
   if (Flow* const flow = request.flow) {
     --flow->unanswered;
     flow->longest_wait = std::max(flow->longest_wait, now - flow->moved_at);
@@ -245,7 +246,6 @@ void Connection::complete(uint32_t id, const wire::Frame& frame, Time now) {
     if (flow->finished()) flow->wake();
     return;
   }
-  stream_.endpoint->note_late_answer(now);
   // The reply may have lain unread, so all that is known is how long its flow had waited.
   stream_.endpoint->lateness.note_at_least(request.effect, request.given_up_after_ms * 1ms, now);
   if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {

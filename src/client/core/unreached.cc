@@ -10,6 +10,7 @@ namespace leasehold::client {
 namespace {
 
 constexpr Duration kAnswerTime = 3s;
+constexpr Duration kListenEvery = 250ms;
 constexpr Duration kPingGap = 500ms;
 
 // The process that the map lists as up there.
@@ -36,22 +37,40 @@ void complain(Core& core, const Routes& routes, uint64_t incarnation) {
   }
 }
 
+Duration answer_time(Core& core, const Endpoint& node) {
+  return kAnswerTime + core.timeouts.allowance(node, rpc::Effect::kNone, boot_time());
+}
+
+// A node that is only late owes an answer already. A ping would take a connection from the calls,
+// or dial another.
+bool is_heard_unasked(Core& core, Endpoint& node, Time began) {
+  for (; !node.was_heard(); rpc::sleep(kListenEvery)) {
+    if (boot_time() - began >= answer_time(core, node) || rpc::Task::current()->interrupted())
+      return false;
+    node.tidy(boot_time());
+  }
+  return true;
+}
+
+// The budget may refuse the ping at once, which is no evidence yet.
+bool answers_a_ping(Core& core, Endpoint& node) {
+  Call ping = Call::in_background(core, answer_time(core, node));
+  return ask(ping, node, wire::Ping{}).ok() || is_heard_unasked(core, node, ping.started());
+}
+
 }  // namespace
 
 // One failure may be this client's own. So it complains only of a process that has failed again
 // since another node answered.
 void watch_unreached(Core& core, Endpoint& node) {
+  node.listen();
   std::optional<uint64_t> missed;
-  const Time began = boot_time();
   for (bool over = false; !over && !rpc::Task::current()->interrupted(); rpc::sleep(kPingGap)) {
     const std::shared_ptr<const Routes> routes = core.router.current();
     const std::optional<uint64_t> listed = listed_at(*routes, node);
-    const Duration allowance = core.timeouts.allowance(node, rpc::Effect::kNone, boot_time());
-    Call ping = Call::in_background(core, kAnswerTime + allowance);
-    over = !listed || ask(ping, node, wire::Ping{}).ok() || node.has_answered_late_since(began);
+    over = !listed || (missed ? answers_a_ping(core, node) : is_heard_unasked(core, node, boot_time()));
     if (over) continue;
-    // The budget may have refused the ping at once, and a late node has yet to fall due.
-    if (missed == listed && boot_time() - began >= allowance) complain(core, *routes, *listed);
+    if (missed == listed) complain(core, *routes, *listed);
     Call call = Call::following_the_map(core, kAnswerTime);
     over = !core.router.bring_up_to_date(call).ok();
     missed = listed;

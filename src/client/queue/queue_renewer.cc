@@ -1,6 +1,7 @@
 #include "client/queue/queue_renewer.h"
 
 #include "base/error.h"
+#include "client/core/fate.h"
 #include "client/core/questions.h"
 
 namespace leasehold::client {
@@ -14,7 +15,7 @@ constexpr Duration kLongestAbandoning = 8s;
 // The other nodes that are up, and held or now hold a partition that `head` headed `then`.
 std::vector<Endpoint*> copies_behind(const Endpoint& head, const Routes& then, const Routes& now) {
   std::vector<Endpoint*> copies;
-  for (PartitionId id = 0; id < then.ways.size(); ++id) {
+  for (PartitionId id = 0; id < then.partition_count(); ++id) {
     if (then.head_of(id) != &head) continue;
     for (const Routes* routes : {&then, &now}) {
       for (const Copy& copy : routes->partition(id).chain) {
@@ -150,7 +151,7 @@ std::vector<Renewer::Abandoned> Renewer::send(std::span<const Abandoned> abandon
   std::vector<Abandoned> unheard;
   const auto answers = questions.ask();
   for (size_t i = 0; i < answers.size(); ++i) {
-    if (!answers[i].ok()) unheard.push_back(std::move(parts[i]));
+    if (!is_settled(answers[i])) unheard.push_back(std::move(parts[i]));
   }
   return unheard;
 }

@@ -1,5 +1,6 @@
 #include "client/writes/abandoned_writes.h"
 
+#include "client/core/fate.h"
 #include "client/core/janitor.h"
 #include "client/core/questions.h"
 
@@ -24,7 +25,7 @@ void fence(Core& core, std::span<const AbandonedWrites::Write> writes) {
   }
   const auto answers = fences.ask();
   for (size_t i = 0; i < asked.size(); ++i) {
-    if (answers[i].ok()) core.part<AbandonedWrites>().note_fenced(asked[i]->key, asked[i]->sent.id);
+    if (is_settled(answers[i])) core.part<AbandonedWrites>().note_fenced(asked[i]->key, asked[i]->sent.id);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <system_error>
 
 #include "base/probe.h"
+#include "client/core/fate.h"
 #include "client/placement/placement.h"
 #include "client/reads/own_reads.h"
 #include "client/writes/abandoned_writes.h"
@@ -16,10 +17,6 @@ constexpr Duration kBetweenSweeps = 100ms;
 constexpr Duration kPromptSweep = 100ms;  // Of a fence and a remove.
 constexpr Duration kLookForTheEndEvery = 2ms;
 constexpr Duration kLongestLastSweep = 10s;
-
-bool may_yet_succeed(const Error& error) {
-  return error.code != Errc::kUnauthorized && error.code != Errc::kInvalidArgument;
-}
 
 }  // namespace
 
@@ -86,7 +83,7 @@ bool Leftovers::remove_all(Call& call) {
       if (*results[i]) LH_PROBE("placed.leftover_removed");
       if (!taken[i].avoided.empty())
         core_.part<Placement>().avoided.note_answer(taken[i].avoided, was_prompt);
-    } else if (may_yet_succeed(results[i].error())) {
+    } else if (!is_settled(results[i])) {
       left.push_back(std::move(taken[i]));
     } else if (const std::optional<SentWrite>& put = taken[i].put) {
       core_.part<AbandonedWrites>().note_fenced(taken[i].key, put->id);

@@ -27,10 +27,10 @@ class Leftovers {
   void add(std::vector<Leftover> leftovers);
   // Waits until those that are listed are gone, but no longer than a failover should take.
   void await_removal();
+  bool is_idle();
 
  private:
   void run();
-  bool is_idle();
   // One attempt, which lasts as long as the call. Says whether none is left.
   bool remove_all(Call& call);
 

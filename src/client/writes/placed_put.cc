@@ -1,6 +1,7 @@
 #include "client/writes/placed_put.h"
 
 #include "base/probe.h"
+#include "client/core/fate.h"
 #include "client/core/round.h"
 #include "client/core/stopwatch.h"
 #include "client/placement/chooser.h"
@@ -30,13 +31,10 @@ constexpr int kOtherShards = 3;
 // A pause fetches the map, perhaps from the very node that is silent. So a put first tries that
 // many places, which is enough to get round any one node.
 constexpr int kFailuresBeforePausing = 6;
+constexpr Duration kLongestWaitForLeftovers = 2s;  // Those on a silent node outlast a failover.
 
-// A node that has answered is well, and is only in the midst of some change.
 bool met_silence(const Attempted& attempted) {
-  if (attempted.result.ok()) return false;
-  const Reason reason = attempted.result.error().reason;
-  return attempted.result.error().code == Errc::kUnavailable && reason != Reason::kBusy &&
-         reason != Reason::kMoved && reason != Reason::kNeverSent && reason != Reason::kForgotten;
+  return !attempted.result.ok() && fate_of(attempted.result.error()) == Fate::kSilence;
 }
 
 class PlacedPut {
@@ -120,12 +118,26 @@ class PlacedPut {
     }
     Attempt attempt;
     plan(attempt, *chains);
+    if (attempt.kind == Attempt::kLastChance && std::exchange(has_leftovers_, false))
+      return await_leftovers();
     const size_t before = left_.size();
     Trouble trouble = settle(attempt, send(attempt, *chains));
     if (left_.size() < before) note_progress();
     if (left_.empty() && trouble.leftovers.empty()) return {};
+    has_leftovers_ |= !trouble.leftovers.empty();
     call_.core().part<Leftovers>().add(std::move(trouble.leftovers));
     return recover(attempt, trouble);
+  }
+
+  // The put's own earlier attempts may hold the room that it lacks. It then searches again.
+  Result<> await_leftovers() {
+    const Time until = std::min(call_.deadline(), boot_time() + kLongestWaitForLeftovers);
+    for (; !call_.core().part<Leftovers>().is_idle() && boot_time() < until; rpc::sleep(5ms)) {
+      if (call_.interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
+    }
+    setbacks_.forget_refusals();
+    search_ = {};
+    return {};
   }
 
   Duration wait_left() const { return call_.started() + options_.wait - boot_time(); }
@@ -193,6 +205,14 @@ class PlacedPut {
     return !attempt.used.empty();
   }
 
+  // Its chains are known to be late, so no other was better, and there is no need to look into them.
+  bool is_last_resort(const Attempt& attempt) const {
+    const Time soon = boot_time() + kAvoidBusy;
+    return std::ranges::all_of(attempt.used, [&](const Chain* chain) {
+      return placement_.avoided.has(chain->nodes, soon);
+    });
+  }
+
   // Gives a result for each value that has a chain.
   std::vector<Attempted> send(Attempt& attempt, const Chains& chains) {
     const bool tentative = attempt.kind != Attempt::kLastChance;
@@ -216,11 +236,14 @@ class PlacedPut {
       const uint64_t least = std::ranges::min(items, {}, &PutItem::size).size();
       scout.emplace(call_, chains, prefix_, least, items.front().options.retention.reads);
       once.leave_when([&] { return scout->look(*left_.front().chain); });
-    } else {
+    } else if (!is_last_resort(attempt)) {
       const Duration patience = placement_.patience.until_doubt(attempt.load, silences_);
       attempt.vigil.emplace(call_, chains, prefix_, attempt.used, attempt.load, patience);
       once.test_silences(patience, [&](const Flow& flow, Duration silence) {
-        return attempt.vigil->is_silent(flow, silence);
+        const Vigil::Finding found = attempt.vigil->look(flow, silence);
+        if (found == Vigil::Finding::kMoving && call_.remaining() > 0s)
+          once.progressed(attempt.vigil->next_look_at(flow));
+        return found == Vigil::Finding::kSilent;
       });
     }
     std::vector<Attempted> results = put_once(once, items, true, kNever, tentative, attempt.spill);
@@ -255,7 +278,8 @@ class PlacedPut {
                 Trouble& trouble) {
     const Error& error = attempted.result.error();
     const NodeSet& nodes = entry.chain->nodes;
-    const bool is_silent = met_silence(attempted);
+    const Fate fate = fate_of(error);
+    const bool is_silent = fate == Fate::kSilence;
     const NodeSet blamed = attempt.vigil && is_silent ? attempt.vigil->to_blame(nodes) : nodes;
     if (attempted.in_doubt) {
       LH_PROBE("placed.abandoned");
@@ -266,7 +290,7 @@ class PlacedPut {
       lookout_.on_spilt(*entry.chain, **entry.key);
       return false;
     }
-    if (error.code == Errc::kUnavailable) {
+    if (fate == Fate::kTryAgain || is_silent) {
       call_.note(error);
       trouble.failed = true;
       if (error.reason == Reason::kNeverSent) return false;
@@ -276,7 +300,7 @@ class PlacedPut {
                          : placement_.avoid(blamed, kAvoidBusy);
       return false;
     }
-    if (error.code == Errc::kFull && attempt.kind != Attempt::kLastChance) {
+    if (fate == Fate::kNoRoom && attempt.kind != Attempt::kLastChance) {
       LH_PROBE("placed.refused");
       trouble.refused = true;
       if (error.reason == Reason::kNoPlace && search_.other_shards < kOtherShards) {
@@ -288,7 +312,7 @@ class PlacedPut {
       placement_.avoid(nodes, kAvoidFull, entry.item().size());
       return false;
     }
-    if (error.code == Errc::kInterrupted) {
+    if (fate == Fate::kInterrupted) {
       if (attempt.left_for == nullptr) trouble.final = error;
       return false;
     }
@@ -330,6 +354,7 @@ class PlacedPut {
   Time search_began_ = call_.started();
   Duration turn_ = kFirstTurnOfAWait;
   bool was_spilt_ = false;  // In the last attempt.
+  bool has_leftovers_ = false;
   int silences_ = 0;        // Attempts of this window that met any.
   int failures_ = 0;        // Attempts that had any, since the last that settled a value.
 };

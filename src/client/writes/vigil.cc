@@ -42,15 +42,16 @@ std::vector<Witness> choose_witnesses(std::span<const Chain> all, const Chain& d
   return witnesses;
 }
 
-bool Vigil::is_silent(const rpc::Flow& flow, Duration silence) {
+Vigil::Finding Vigil::look(const rpc::Flow& flow, Duration silence) {
   const Chain* const chain = chain_awaited_at(flow.endpoint);
-  if (chain == nullptr || boot_time() < cleared_until_[flow.endpoint]) return false;
-  if (std::ranges::find_first_of(chain->nodes, silent_) != chain->nodes.end() ||
-      test(*chain, flow, silence))
-    return true;
+  if (chain == nullptr || boot_time() < cleared_until_[flow.endpoint]) return Finding::kUnclear;
+  if (std::ranges::find_first_of(chain->nodes, silent_) != chain->nodes.end())
+    return Finding::kSilent;
+  const Finding found = test(*chain, flow, silence);
+  if (found == Finding::kSilent) return found;
   LH_PROBE("placed.only_loaded");
   cleared_until_[flow.endpoint] = boot_time() + std::max(patience_, silence / 4);
-  return false;
+  return found;
 }
 
 NodeSet Vigil::to_blame(const NodeSet& chain) const {
@@ -80,7 +81,7 @@ std::vector<size_t> Vigil::add_witnesses(Canvass& canvass, const Chain& chain) {
   return numbers;
 }
 
-bool Vigil::test(const Chain& chain, const rpc::Flow& flow, Duration silence) {
+Vigil::Finding Vigil::test(const Chain& chain, const rpc::Flow& flow, Duration silence) {
   Canvass canvass(call_, chains_.routes(), prefix_, 0);
   const size_t nodes = chain.members.size();
   canvass.add(chain, chain.members);
@@ -102,20 +103,21 @@ bool Vigil::test(const Chain& chain, const rpc::Flow& flow, Duration silence) {
   const uint64_t on_their_way = bytes_on_their_way(flow);
   const Duration time = std::max(patience_, silence / 2);
   canvass.run(time, [&] { return has_moved() || (hears_next(0) && first_missing() == nodes); });
-  if (call_.core().inherited() || has_moved() || bytes_on_their_way(flow) < on_their_way)
-    return false;
+  if (call_.core().inherited() || has_moved()) return Finding::kUnclear;
+  if (bytes_on_their_way(flow) < on_their_way || (hears_next(0) && first_missing() == nodes))
+    return Finding::kMoving;
   const auto was_quick = [&](size_t i) {
     return canvass[i] && canvass[i]->took < time / kQuickerBy;
   };
-  if (std::ranges::none_of(witnesses, was_quick)) return false;
+  if (std::ranges::none_of(witnesses, was_quick)) return Finding::kUnclear;
   if (const size_t missing = first_missing(); missing < nodes) {
     silent_.push_back(chains_.routes().map.members[chain.members[missing]].id);
-    return true;
+    return Finding::kSilent;
   }
   const auto kib = static_cast<int64_t>(std::min(load_.largest, kLargestUnanswered) / kKiB);
-  return nodes > 1 && !hears_next(0) &&
-         std::min<Duration>(silence, canvass[0]->node.unheard) >=
-             kTestsOfALink * patience_ + kSlowestMiB * kib / 1024;
+  const bool is_cut = nodes > 1 && std::min<Duration>(silence, canvass[0]->node.unheard) >=
+                                       kTestsOfALink * patience_ + kSlowestMiB * kib / 1024;
+  return is_cut ? Finding::kSilent : Finding::kUnclear;
 }
 
 }  // namespace leasehold::client

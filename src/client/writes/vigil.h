@@ -29,14 +29,20 @@ class Vigil {
         load_(load),
         patience_(patience) {}
 
+  enum class Finding : uint8_t {
+    kUnclear,
+    kMoving,  // Its bytes are, or every node answers and the head hears its next copy.
+    kSilent,
+  };
   // See Call::test_silences().
-  bool is_silent(const rpc::Flow& flow, Duration silence);
+  Finding look(const rpc::Flow& flow, Duration silence);
+  Time next_look_at(const rpc::Flow& flow) const { return cleared_until_.at(flow.endpoint); }
   // The node of that chain which was found silent, or else all of them.
   NodeSet to_blame(const NodeSet& chain) const;
 
  private:
   const Chain* chain_awaited_at(const Endpoint* node) const;
-  bool test(const Chain& chain, const rpc::Flow& flow, Duration silence);
+  Finding test(const Chain& chain, const rpc::Flow& flow, Duration silence);
   std::vector<size_t> add_witnesses(Canvass& canvass, const Chain& chain);
 
   Call& call_;
