@@ -58,7 +58,8 @@ void PutSchedule::note_stored(Put put, Time now) {
   const Attempt attempt = end(put);
   full_.erase(attempt.chain);
   // Once all have begun, only the slowest are left to end.
-  if (!attempt.hedged && put.turns == 0 && next_ < items_.size()) usual_ += (now - attempt.begun - usual_) / 8;
+  if (!attempt.hedged && put.turns == 0 && next_ < items_.size())
+    usual_ += (now - attempt.begun - usual_) / 8;
   if (is_stored(put.item)) return;
   items_[put.item].stored_under = put.spare;
   --left_;

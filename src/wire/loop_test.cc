@@ -80,7 +80,9 @@ struct Ends {
 class Calling final : public Connection {
  public:
   Calling(Fd socket, bool is_urgent, std::function<void(bool is_abandoned)> on_read)
-      : Connection(Channel(std::move(socket))), is_urgent_(is_urgent), on_read_(std::move(on_read)) {}
+      : Connection(Channel(std::move(socket))),
+        is_urgent_(is_urgent),
+        on_read_(std::move(on_read)) {}
 
  private:
   size_t on_bytes(Bytes bytes) override {

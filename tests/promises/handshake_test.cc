@@ -230,11 +230,11 @@ TEST(Gate, WelcomesClientsOnlyAsTheyAreTakenUpAndAllOthersAtOnce) {
     unserved.push_back(std::move(channel));
     ++clients;
   };
-  const auto gate = must(wire::Gate::open(std::move(listener.socket),
-                                          {.incarnation = random_value<uint64_t>(),
-                                           .max_connections = 1000,
-                                           .connections = [] { return 0; },
-                                           .admit = admit}));
+  const auto gate =
+      must(wire::Gate::open(std::move(listener.socket), {.incarnation = random_value<uint64_t>(),
+                                                         .max_connections = 1000,
+                                                         .connections = [] { return 0; },
+                                                         .admit = admit}));
   const std::string address = listener.address.text();
   for (size_t i = 0; i < wire::Gate::kMostUnserved; ++i) const Raw client(address, Role::kControl);
   const auto say_hello = [&] {
@@ -248,7 +248,8 @@ TEST(Gate, WelcomesClientsOnlyAsTheyAreTakenUpAndAllOthersAtOnce) {
   const Raw waiting = say_hello();
   // Each greeter has several of these after it has read those hellos.
   for (int i = 0; i < 8; ++i) {
-    for (const Role role : {Role::kPeer, Role::kHealth, Role::kFetch}) const Raw other(address, role);
+    for (const Role role : {Role::kPeer, Role::kHealth, Role::kFetch})
+      const Raw other(address, role);
   }
   EXPECT_EQ(clients, wire::Gate::kMostUnserved);
   {

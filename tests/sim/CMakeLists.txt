@@ -59,6 +59,7 @@ if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation_of_saves COMMAND simulate --seeds 300 --saves --require-probes)
   add_test(NAME simulation_of_time_limits COMMAND simulate --seeds 1400 --time-limits)
   add_test(NAME simulation_of_queue_times COMMAND simulate --seeds 200 --queues --time-limits)
+  add_test(NAME simulation_of_lateness COMMAND simulate --seeds 210 --lateness)
   add_test(NAME a_seed_replays COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
                                        $<TARGET_FILE:simulate>)
   get_directory_property(simulations TESTS)

@@ -17,6 +17,8 @@ constexpr double kMoreInTheOnset = 6;
 constexpr Duration kLate = 150s;
 // Some looks at the map are made by chance, and a phase has only so many calls.
 constexpr double kMostAfterwards = 1.1;
+// While other nodes are prompt, a call leaves a late one. Now and then, one must try it again.
+constexpr double kTrialsOfLateNodes = 0.5;
 constexpr std::array<Duration, 5> kLatenesses{300ms, 600ms, 1200ms, 2500ms, 5s};
 constexpr Retention kKept{.keep = true};
 
@@ -174,11 +176,13 @@ class LatenessRun final : private Wiretap {
     const Phase onset = call_for("onset", kOnset);
     const Phase late = call_for("late", kLate);
     check("in the onset", onset.rate(), calm.rate() + kMoreInTheOnset);
-    check("a second", late.rate(), kMostAfterwards * calm.rate());
+    const double trials = are_all_late_ ? 0 : kTrialsOfLateNodes;
+    check("a second", late.rate(), kMostAfterwards * calm.rate() + trials);
     // A look at the map may be the first call on a node, or on a seed.
     check("dials a second", late.dials / late.seconds,
           (calm.dials + static_cast<double>(setting_.nodes)) / calm.seconds);
-    if (kind_.steps * lateness_ < kTimeout * 3 / 4) check("failures", late.failures, 0);
+    // A handshake takes two more answers.
+    if (kind_.steps * lateness_ < kTimeout * 3 / 4) check("failures", late.failures, late.dials);
     fleet_.network.lags.clear();
     close_all(world_, {{&program_}});
     done_ = true;

@@ -68,7 +68,8 @@ void watch_unreached(Core& core, Endpoint& node) {
   for (bool over = false; !over && !rpc::Task::current()->interrupted(); rpc::sleep(kPingGap)) {
     const std::shared_ptr<const Routes> routes = core.router.current();
     const std::optional<uint64_t> listed = listed_at(*routes, node);
-    over = !listed || (missed ? answers_a_ping(core, node) : is_heard_unasked(core, node, boot_time()));
+    over = !listed ||
+           (missed ? answers_a_ping(core, node) : is_heard_unasked(core, node, boot_time()));
     if (over) continue;
     if (missed == listed) complain(core, *routes, *listed);
     Call call = Call::following_the_map(core, kAnswerTime);

@@ -298,7 +298,8 @@ void Taking::sweep(const Routes& routes) {
 bool Taking::emit(size_t item, uint32_t id, Stream& stream) {
   wire::Take& take = requests_[item].take;
   // To get the map and a connection may have taken much of the wait.
-  take.wait = std::clamp<Duration>(call_.started() + options_.wait - stream.queued_at, 0s, take.wait);
+  take.wait =
+      std::clamp<Duration>(call_.started() + options_.wait - stream.queued_at, 0s, take.wait);
   wire::append_request(stream.out.text(), id, take);
   return true;
 }

@@ -25,7 +25,8 @@ void fence(Core& core, std::span<const AbandonedWrites::Write> writes) {
   }
   const auto answers = fences.ask();
   for (size_t i = 0; i < asked.size(); ++i) {
-    if (is_settled(answers[i])) core.part<AbandonedWrites>().note_fenced(asked[i]->key, asked[i]->sent.id);
+    if (is_settled(answers[i]))
+      core.part<AbandonedWrites>().note_fenced(asked[i]->key, asked[i]->sent.id);
   }
 }
 

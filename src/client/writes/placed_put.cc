@@ -205,7 +205,8 @@ class PlacedPut {
     return !attempt.used.empty();
   }
 
-  // Its chains are known to be late, so no other was better, and there is no need to look into them.
+  // Its chains are known to be late, so no other was better, and there is no need to look into
+  // them.
   bool is_last_resort(const Attempt& attempt) const {
     const Time soon = boot_time() + kAvoidBusy;
     return std::ranges::all_of(attempt.used, [&](const Chain* chain) {
@@ -355,8 +356,8 @@ class PlacedPut {
   Duration turn_ = kFirstTurnOfAWait;
   bool was_spilt_ = false;  // In the last attempt.
   bool has_leftovers_ = false;
-  int silences_ = 0;        // Attempts of this window that met any.
-  int failures_ = 0;        // Attempts that had any, since the last that settled a value.
+  int silences_ = 0;  // Attempts of this window that met any.
+  int failures_ = 0;  // Attempts that had any, since the last that settled a value.
 };
 
 }  // namespace

@@ -1,0 +1,1 @@
+"""A crowd of light clients, which must not keep a cluster down after a fault or a burst."""
