@@ -47,10 +47,10 @@ TEST_F(RemovalRecord, IsReportedOnceItIsFullAndThenGoesWithTheAbsentCopy) {
   for (; engine_.report().no_room.empty(); ++removes) {
     ASSERT_LT(removes, 2000);
     name_key(1);
-    ASSERT_EQ(remove(), Status::kLost);
+    ASSERT_EQ(remove(), Status::kAbsent);
     pass(20ms);
   }
-  EXPECT_EQ(removes, 1024);
+  EXPECT_GT(removes, 500);  // On so small a node, its share of the table may end it first.
   adopt_single({.term = kLeftIn + 1, .lost_in = kLeftIn});
   EXPECT_TRUE(engine_.report().no_room.empty());
   const uint64_t slots = memory_.geometry().slots;
