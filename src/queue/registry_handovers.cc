@@ -130,8 +130,9 @@ void Registry::follow(const Heads::Change& change, Queue& queue, Time leases_end
   if (!change.now.self) return;
   const bool vouches = is_vouched && !change.now.whole;
   // No other node has had the items of a single partition's returning holder.
+  // Nor can a stand-in pass on the leases of those that this node vouches for.
   const bool is_sole = vouches && is_single(change.partition);
-  queue.backlog.lead(change.partition, change.planned ? Time(0) : leases_end,
+  queue.backlog.lead(change.partition, change.planned && !vouches ? Time(0) : leases_end,
                      !change.planned && !is_sole && !briefings_->knows(change.partition));
   if (vouches) queue.backlog.vouch(change.partition);
   if (is_sole) queue.backlog.open(change.partition);

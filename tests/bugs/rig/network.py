@@ -34,13 +34,17 @@ def drop_replies(node, pid):
 
 
 class Proxy:
-    """`on_request` and `on_reply` see each chunk, and close its connection by giving False."""
+    """`on_request` and `on_reply` see each chunk, and close its connection by giving False.
+
+    `rewrite` may change the chunks of requests.
+    """
 
     def __init__(self, target):
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._target = ("127.0.0.1", int(target.rsplit(":", 1)[1]))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self.on_request = self.on_reply = lambda data: True
+        self.rewrite = lambda data: data
         threading.Thread(target=self._accept, daemon=True).start()
 
     def _accept(self):
@@ -61,7 +65,7 @@ class Proxy:
     def pump(self, source, sink, hook):
         with contextlib.suppress(OSError):
             while (data := source.recv(1 << 16)) and getattr(self, hook)(data) is not False:
-                sink.sendall(data)
+                sink.sendall(self.rewrite(data) if hook == "on_request" else data)
         for end in source, sink:
             with contextlib.suppress(OSError):
                 end.shutdown(socket.SHUT_RDWR)

@@ -8,16 +8,25 @@ import itertools
 import leasehold as lh
 from tests.bugs import rig
 from tests.bugs.rig.clocks import Clock
+from tests.bugs.rig.network import Proxy, free_address
+
+
+def behind_a_proxy(_):
+    """A client refuses a plain put of an item's key, so the proxy gives it that form."""
+    proxy = Proxy(listen := free_address())
+    proxy.rewrite = lambda data: data.replace(b"/~plain/", b"/~queue/")
+    return {"listen": listen, "advertise": proxy.address}
+
 
 clock = Clock()
-cluster = rig.Cluster(2, 32, clock=clock, max_objects=8192, **rig.FEW_THREADS)
-client = cluster.client()
+cluster = rig.Cluster(2, 32, clock=clock, max_objects=8192, each=behind_a_proxy, **rig.FEW_THREADS)
+client = cluster.client(transport="tcp")
 queue = client.queue("q")
 
 
 def key(tags, number):
     """An item that is put under its key has no confirmation, like one that has changed heads."""
-    return f"q/~queue/{tags}{'f' * 16}{number:016x}00"
+    return f"q/~plain/{tags}{'f' * 16}{number:016x}00"
 
 
 with contextlib.suppress(lh.Full):
