@@ -7,6 +7,7 @@ that moment, so the copy finds them all.
 import functools
 import json
 import os
+import time
 import weakref
 import zipfile
 from pathlib import Path
@@ -33,6 +34,8 @@ _NOTE_SUFFIX = ".leasehold.json"  # Beside the controller's file.
 _NOTE_OF_A_DRAFT = f"*.tmp/controller_state.pkl{_NOTE_SUFFIX}"  # As tq.save_checkpoint makes it.
 _MOST_WITHOUT_COPY = 16
 _GONE_KEY = "gone"  # In a namespace. It lists the rows that its checkpoint could not restore.
+_RESTORED_KEY = "restored"  # Likewise. It dates the rows that loads have stored, by their keys.
+_ALL_ROWS = ""  # In place of a key.
 
 
 class _Save:
@@ -81,13 +84,24 @@ class _Save:
         if not self.pause.has_held():
             raise Unavailable("the save was held up, and the job's writes went on; save again")
         if missing != wanted:
-            missing = {cell for cell in missing if not may_have_expired(cell[1], self._ttl)}
+            missing = self._without_expired(missing)
         if missing:
             samples = sorted({index for index, _, _ in missing})
             raise Unavailable(
                 f"the cluster no longer has {len(samples)} samples, such as those of the indexes "
                 f"{samples[:8]}, so nothing was saved; clear them, or load a checkpoint"
             )
+
+    def _without_expired(self, missing: set[Cell]) -> set[Cell]:
+        dates = _dates_of_restored(self._namespace)
+        unpacked = dates.get(_ALL_ROWS, 0)
+        return {
+            cell
+            for cell in missing
+            if not may_have_expired(
+                cell[1], self._ttl, dates.get(self._namespace.key(*cell), unpacked)
+            )
+        }
 
     def _check_nothing_is_given_up(self, lacked: set[Cell]) -> None:
         """`tq.save_checkpoint` renames its draft over the checkpoint that is there."""
@@ -238,6 +252,7 @@ def _fill(namespace: Namespace, rows: Rows, copy: Path | None) -> None:
         with zipfile.ZipFile(copy) as file:
             archive = _archive.Archive(file)
             restored = {cell for cell in missing if cell[1] and in_a_copy(cell) in archive.sizes}
+            _note_restored(namespace, [namespace.key(*cell) for cell in restored])
             for batch in archive.rows(restored):
                 namespace.put([(namespace.key(*cell), data) for cell, data in batch.items()])
         missing -= restored
@@ -249,6 +264,19 @@ def _note_gone(namespace: Namespace, gone: set[Cell]) -> None:
         namespace.note(namespace.prefix + _GONE_KEY, json.dumps([*gone]))
 
 
+def _dates_of_restored(namespace: Namespace) -> dict[str, int]:
+    note = namespace.client.get(namespace.prefix + _RESTORED_KEY)
+    dates: dict[str, int] = json.loads(note or "{}")
+    return dates
+
+
+def _note_restored(namespace: Namespace, keys: list[str]) -> None:
+    """Call it first, so that no row's `ttl` starts before its date."""
+    if keys and namespace.has_ttl:
+        dates = _dates_of_restored(namespace) | dict.fromkeys(keys, int(time.time()))
+        namespace.note(namespace.prefix + _RESTORED_KEY, json.dumps(dates))
+
+
 def _unpack(job: Job, path: Path, recorded: Rows, is_old: bool) -> tuple[Namespace, Rows]:
     """Stores the samples in a new namespace, so many jobs can load one copy."""
     with zipfile.ZipFile(path) as file:
@@ -258,6 +286,7 @@ def _unpack(job: Job, path: Path, recorded: Rows, is_old: bool) -> tuple[Namespa
         namespace = job.enter()
         try:
             wanted = {*cells(rows)}
+            _note_restored(namespace, [_ALL_ROWS])
             for batch in archive.rows(wanted):
                 for (index, _, field), place in namespace.restore(batch):
                     rows[index][field] = place

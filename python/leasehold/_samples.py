@@ -71,9 +71,9 @@ def dated(put: str) -> str:
     return f"{put}-{int(time.time()):x}"
 
 
-def may_have_expired(place: str, ttl: float | None) -> bool:
-    """An earlier release's puts have no date."""
-    began = int(put_of(place).partition("-")[2] or "0", 16)
+def may_have_expired(place: str, ttl: float | None, restored_at: float = 0) -> bool:
+    """An earlier release's puts have no date. A load starts the `ttl` again."""
+    began = max(int(put_of(place).partition("-")[2] or "0", 16), restored_at)
     return ttl is not None and time.time() + _CLOCKS_DIFFER_BY >= began + ttl
 
 
@@ -206,6 +206,10 @@ class Namespace:
         folders = {f"{under}{index}" for index in spared}
         keys = (info.key for info in scan(self.client, under, whole=True))
         self.remove([key for key in keys if key.rpartition("/")[0] not in folders])
+
+    @property
+    def has_ttl(self) -> bool:
+        return self._options.get("ttl") is not None
 
     def note(self, key: str, text: str) -> None:
         """Stores a record that outlasts the samples' `ttl`."""

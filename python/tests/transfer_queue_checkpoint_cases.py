@@ -6,6 +6,7 @@ import itertools
 import os
 import shutil
 import threading
+import time
 import urllib.parse
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
@@ -393,6 +394,18 @@ def test_no_checkpoint_lists_a_sample_that_was_lost(node, client, tmp_path, incl
     for name, then in ("in place", "next"), ("next", "last"):
         tq.load_checkpoint(tmp_path / name)  # It cannot restore b, so saves go on without that.
         tq.save_checkpoint(tmp_path / then, include_storage=include_storage)
+    tq.close()
+
+
+def test_a_restored_sample_is_not_taken_for_expired_by_the_date_of_its_put(node, client, tmp_path):
+    restart(node, prefix=tmp_path.name, ttl=3600)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    tq.save_checkpoint(tmp_path / "saved")
+    with mock.patch("time.time", lambda now=time.time: now() + 7200):
+        tq.load_checkpoint(tmp_path / "saved")
+        client.remove(next(info.key for info in client.scan(tmp_path.name) if "{" in info.key))
+        with pytest.raises(Exception, match="no longer has 1 samples"):
+            tq.save_checkpoint(tmp_path / "next")
     tq.close()
 
 
