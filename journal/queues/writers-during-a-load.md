@@ -36,3 +36,18 @@ Every third seed of `simulate --pipeline` saves eight items, clears the queue, a
 | With both | 0 |
 
 Of 80 first attempts, the refusal ended none of 21 with no stall, 6 of 36 with a stall of 8 s, and 20 of 23 with one of 35 s. Those six met faults too, since a load with none must survive 8 s.
+
+## A second round
+
+A model tester then found [four bugs](../bugs/bug-load-mixes-a-writers-item-with-the-saves.md) in this design. Two needed no stall, since a writer may put the very part that the save has. Only the last of these options was built.
+
+| Option | Verdict |
+|---|---|
+| Writers of parts wait while the lock lives | Three lines, and no item is ever mixed without a stall. But every put to a queue with readers would time out in a long load, even of a new name |
+| The load fails if it meets a writer's part | Samplers that start with the job would fail each load, and its repeat |
+| Store writers' parts first, and skip the additions of items that were redone | After any stall of 5 s, heads would give items out without their additions, so the load would fail with no writer at all |
+| **The first to store a part has the item, and the load takes back the rest** | Chosen. It is the rule for keys, and neither side fails. It needs a remove that spares the item, which the head refuses once readers may have had it |
+
+We also removed the 30 s, and put them back. Without them a stall of 5.5 s gave readers items that lacked saved parts, before the load failed, and `test_a_writer_beside_a_stalled_loader_makes_no_item_ready_early` showed it. The wait now covers only what it protects: an item's first tickets, on a node that has not been down.
+
+The receipt's fixed owner stayed. Without it, only the loader could excuse the receipt of an item whose own `ttl` has ended, by comparing its clock with the node's.

@@ -111,11 +111,10 @@ Result<std::string> Client::put_under(std::string_view prefix, Bytes data,
 }
 
 std::vector<Result<bool>> client::remove_keys(Core& core, Keys keys,
-                                              std::function<uint64_t()> new_id) {
+                                              const Writer& writer) {
   std::vector<RemoveItem> items;
   items.reserve(keys.size());
   for (const std::string_view key : keys) items.push_back({key});
-  const Writer writer{std::move(new_id)};
   return after_own_reads<RemoveItem>(core, items, [&](std::span<const RemoveItem> some) {
     return write_removes(core, some, writer);
   });

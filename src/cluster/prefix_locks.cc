@@ -10,8 +10,14 @@ using enum wire::LockPrefix::Use;
 
 constexpr size_t kMostPrefixLocks = 1024;
 constexpr size_t kMostLocksOfAJob = 128;
-// A node that has missed the end of a load waits as long.
 constexpr Duration kPatienceWithALoader = 30s;
+
+// The put of a marker has an ordinary id, but its key names its lock. This is 0 for any other write.
+uint64_t lock_marked_by(std::string_view key, uint64_t write) {
+  if (!is_marker_key(key) || (write & wire::kLoadsBit) != 0) return 0;
+  const std::optional<wire::Marker> marker = wire::Marker::in(key);
+  return marker && marker->kind != wire::Marker::Kind::kWhole ? marker->work : 0;
+}
 
 }  // namespace
 
@@ -66,7 +72,11 @@ PrefixLocks::Answer PrefixLocks::apply(const wire::LockPrefix& request, Time now
   }
   if (!is_new && own->ended) return {{}, wire::Status::kLeaseInvalid};
   if (rival_lasts > 0s) return {{kBlocked, rival_lasts}};
-  if (is_new && !make_room(asker, now)) return {{}, wire::Status::kBusy};
+  if (is_new && !make_room(asker, now)) {
+    const bool waits_its_turn = request.use == kRemove && !request.ends;
+    return waits_its_turn ? Answer{{kBlocked, wire::kPrefixLockTtl}}
+                          : Answer{{}, wire::Status::kBusy};
+  }
   bool is_news = is_new || request.ends;
   // A load does not wait for the removal of a part of its prefix, but must not meet its writes.
   const auto is_overruled = [&](const Held& each) {
@@ -127,6 +137,12 @@ void PrefixLocks::forget_askers(uint32_t edition, absl::FunctionRef<bool(uint64_
   all_.remove_if([&](const Held& each) { return each.asker != 0 && has_gone(each.asker); });
 }
 
+void PrefixLocks::note_last_absence(uint32_t epoch, Time now) {
+  const Lock lock(mutex_);
+  if (std::exchange(last_absence_, epoch) == epoch) return;
+  for (Held& each : all_) each.given_up_at = std::min(each.given_up_at, now + wire::kPrefixLockTtl);
+}
+
 bool PrefixLocks::is_held(std::string_view prefix, uint64_t id) const {
   const Lock lock(mutex_);
   return std::ranges::any_of(all_, [&](const Held& each) {
@@ -135,21 +151,22 @@ bool PrefixLocks::is_held(std::string_view prefix, uint64_t id) const {
 }
 
 bool PrefixLocks::fences(std::string_view key, uint64_t write) const {
-  // The put of a marker has an ordinary id, but its key names its lock.
-  const std::optional<wire::Marker> marker =
-      is_marker_key(key) ? wire::Marker::in(key) : std::nullopt;
-  if (marker && marker->kind != wire::Marker::Kind::kWhole && (write & wire::kLoadsBit) == 0)
-    write = marker->work;
+  if (const uint64_t marked = lock_marked_by(key, write)) write = marked;
   if ((write & wire::kLoadsBit) == 0) return false;
   const Lock lock(mutex_);
   const auto own = std::find_if(all_.rbegin(), all_.rend(), [&](const Held& each) {
     return wire::load_of(each.id) == wire::load_of(write) &&
-           (key.starts_with(each.prefix) || marker);
+           (key.starts_with(each.prefix) || is_marker_key(key));
   });
   return own != all_.rend() && own->ended;
 }
 
-bool PrefixLocks::doubts(uint64_t write) const {
+bool PrefixLocks::doubts(std::string_view key, uint64_t write) const {
+  if (const uint64_t marked = lock_marked_by(key, write)) {
+    const Lock lock(mutex_);
+    return std::ranges::any_of(
+        all_, [&](const Held& each) { return each.id == marked && each.expiry == Time(0); });
+  }
   if ((write & wire::kLoadsBit) == 0) return false;
   const Lock lock(mutex_);
   return std::ranges::none_of(
@@ -193,6 +210,13 @@ bool PrefixLocks::may_be_changing(std::string_view prefix, Time now) const {
   const Lock lock(mutex_);
   return std::ranges::any_of(
       all_, [&](const Held& each) { return now < each.given_up_at && each.tears(prefix); });
+}
+
+bool PrefixLocks::is_being_removed(std::string_view prefix, Time now) const {
+  const Lock lock(mutex_);
+  return std::ranges::any_of(all_, [&](const Held& each) {
+    return each.use == kRemove && now < each.expiry && each.tears(prefix);
+  });
 }
 
 void PrefixLocks::Held::end() {

@@ -32,15 +32,20 @@ class PrefixLocks {
   Answer apply(const wire::LockPrefix& request, Time now, uint64_t asker = 0);
   // It looks only if `edition` is another than last time.
   void forget_askers(uint32_t edition, absl::FunctionRef<bool(uint64_t)> has_gone);
+  // `epoch` is that in which this node last went down or came up. It may have missed a load's end
+  // then, so it gives loads only a lock's time to renew.
+  void note_last_absence(uint32_t epoch, Time now);
 
   bool is_held(std::string_view prefix, uint64_t id) const;  // By a load.
   bool fences(std::string_view key, uint64_t write) const;   // Whether its lock has ended.
-  // Whether the write is of a lock that this node has not heard of. It may have ended elsewhere.
-  bool doubts(uint64_t write) const;
+  // Whether the write must wait for word of its lock. One that this node has not heard of may have
+  // ended elsewhere, and one that other work has outlasted may be a dead client's.
+  bool doubts(std::string_view key, uint64_t write) const;
   // Whether a save of the prefix would have only a part of it.
   bool is_changing(std::string_view prefix, Time now) const;
   // The same, or a load of it has been silent for so short a time that it may only have stalled.
   bool may_be_changing(std::string_view prefix, Time now) const;
+  bool is_being_removed(std::string_view prefix, Time now) const;  // All of it.
   // Earlier releases recorded unfinished work here, and stored no marker. These keys stand for it.
   std::vector<std::string> inherited_markers(std::string_view prefix) const;
   uint64_t era_of_last_load(std::string_view prefix) const;  // Of all of it, or else 0.
@@ -66,6 +71,7 @@ class PrefixLocks {
 
   mutable Mutex mutex_;
   uint32_t edition_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint32_t last_absence_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<segment::Memo> memo_ ABSL_GUARDED_BY(mutex_);
   std::list<Held> all_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
 };

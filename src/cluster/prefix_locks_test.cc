@@ -52,6 +52,15 @@ TEST_F(PrefixLocksTest, ASilentLoadIsGivenUpLongAfterItsLockHasLapsed) {
   EXPECT_FALSE(locks_.may_be_changing("a/q", now_));
 }
 
+TEST_F(PrefixLocksTest, ANodeThatWasAwayGivesASilentLoadOnlyALocksTime) {
+  EXPECT_TRUE(takes({"a/", 1}));
+  locks_.note_last_absence(7, now_);
+  EXPECT_FALSE(locks_.may_be_changing("a/q", now_ + wire::kPrefixLockTtl));
+  EXPECT_TRUE(takes({"a/", 1}));
+  locks_.note_last_absence(7, now_);
+  EXPECT_TRUE(locks_.may_be_changing("a/q", now_ + wire::kPrefixLockTtl));
+}
+
 TEST_F(PrefixLocksTest, ARequestThatItsEndHasOvertakenLocksNothing) {
   EXPECT_TRUE(takes({"a/", 1, kLoad, true}));
   EXPECT_FALSE(takes({"a/", 1}));
@@ -110,12 +119,23 @@ TEST_F(PrefixLocksTest, ALoadFencesTheRemovalsOfPartsOfItsPrefixThatHadBegun) {
 
 TEST_F(PrefixLocksTest, AWriteWaitsForItsLock) {
   constexpr uint64_t kUnheard = wire::kLoadsBit + 7 * wire::kWritesOfALoad;
-  EXPECT_TRUE(locks_.doubts(kUnheard + 5));
+  EXPECT_TRUE(locks_.doubts("a/key", kUnheard + 5));
   EXPECT_TRUE(takes({"a/", 1, kLoad, true, true}));
-  EXPECT_TRUE(locks_.doubts(kUnheard + 5));
-  EXPECT_FALSE(locks_.doubts(5));
+  EXPECT_TRUE(locks_.doubts("a/key", kUnheard + 5));
+  EXPECT_FALSE(locks_.doubts("a/key", 5));
   EXPECT_TRUE(takes({"a/room/", kUnheard}));
-  EXPECT_FALSE(locks_.doubts(kUnheard + 5));
+  EXPECT_FALSE(locks_.doubts("a/key", kUnheard + 5));
+}
+
+TEST_F(PrefixLocksTest, AMarkerWaitsForARenewalOnceOtherWorkHasMadeItsPrefixWhole) {
+  constexpr uint64_t kSlow = wire::kLoadsBit + 7 * wire::kWritesOfALoad;
+  const std::string marker = wire::Marker::of(wire::Marker::Kind::kRemoval, "a/b/", kSlow).key();
+  EXPECT_TRUE(takes({"a/b/", kSlow, kRemove}));
+  EXPECT_FALSE(locks_.doubts(marker, 5));
+  EXPECT_TRUE(takes({"a/", 2, kRemove, true, true}));
+  EXPECT_TRUE(locks_.doubts(marker, 5));
+  EXPECT_TRUE(takes({"a/b/", kSlow, kRemove}));
+  EXPECT_FALSE(locks_.doubts(marker, 5));
 }
 
 TEST_F(PrefixLocksTest, ARenewalThatIsNewHereMustBeKnownToOutlastTheLastWork) {
@@ -124,7 +144,7 @@ TEST_F(PrefixLocksTest, ARenewalThatIsNewHereMustBeKnownToOutlastTheLastWork) {
   const PrefixLocks::Answer answer =
       locks_.apply({.prefix = "a/", .id = kLate, .renews = true}, now_);
   EXPECT_EQ(answer.standing, kMayBeLate);
-  EXPECT_TRUE(locks_.doubts(kLate + 5));
+  EXPECT_TRUE(locks_.doubts("a/key", kLate + 5));
   EXPECT_TRUE(takes({"a/", 2, kLoad, true, true}));
   EXPECT_FALSE(takes({.prefix = "a/", .id = kLate, .renews = true, .outlasts = answer.last_work}));
   EXPECT_TRUE(takes({"a/", 4, kRemove, true, true}));

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/probe.h"
+#include "queue/dismantler.h"
 #include "queue/item_record.h"
 #include "queue/joint_answer.h"
 #include "queue/removal.h"
@@ -47,8 +48,8 @@ const std::string& part_to_spare(const Assembly& assembly) {
 
 // A save can have an item that all readers have ended. Its load may then have stored only that.
 bool was_read(const Assembly& assembly) {
-  return assembly.has_readers() && assembly.ending != Ending::kExpired && assembly.names > 0 &&
-         assembly.names >= assembly.wanted;
+  if (assembly.ending == Ending::kExpired) return !assembly.tickets.empty();
+  return assembly.has_readers() && assembly.names > 0 && assembly.names >= assembly.wanted;
 }
 
 }  // namespace
@@ -150,6 +151,12 @@ bool Assembler::screen(const Locked& at, cluster::Upload& put) {
     put.waiter.reply(Status::kBusy, 0, "the item's other parts are not settled yet");
   }
   return false;
+}
+
+bool Assembler::screen_item(const Locked& at, const cluster::Upload& put) {
+  if ((put.op.id & wire::kLoadsBit) == 0) return true;
+  const std::optional<AssemblyName> item = AssemblyName::of(put.op.key, at.id);
+  return !item || Tickets(engine_, registry_).screen_saved(at, put, item->queue, item->id);
 }
 
 bool Assembler::has_ended(cluster::Context& context, std::string_view queue, AssemblyId id) {

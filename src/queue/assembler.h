@@ -18,6 +18,8 @@ class Assembler {
   // For a client's put of a part, at the head. False if it has answered or submitted the put, and
   // the shard may then be unlocked.
   bool screen(const cluster::Locked& at, cluster::Upload& put);
+  // The same for a put under an item's key.
+  bool screen_item(const cluster::Locked& at, const cluster::Upload& put);
   bool is_repeat(const cluster::Locked& at, std::string_view key);
   void tick(cluster::Context& context);
   void tend_now(cluster::Context& context, const wire::Tend& request, cluster::Waiter waiter);

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "queue/removal.h"
+#include "queue/tickets.h"
 #include "replication/chain.h"
 
 namespace leasehold::queue {
@@ -83,6 +84,10 @@ bool Dismantler::screen(const Locked& at, cluster::Upload& remove) {
   const cluster::Operation& op = remove.op;
   const Key seal(seal_);
   if (at.replica.partition_of(seal.hash) != at.id) return true;  // Groups are off.
+  if (op.up_to == wire::kOnlyTheAddition && (op.id & wire::kLoadsBit) != 0) {
+    if (const auto part = wire::PartKey::parse(op.key); part && part->addition)
+      return screen_taking_back(at, registry_, remove, *part);
+  }
   std::optional<store::Room> room = empty_room(at.replica, at.context);
   at.replica.lock(at.context, at.id);
   if (!at.partition.ready || !at.role().is_head() || op.term != at.role().term) return true;

@@ -206,7 +206,7 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
       fence_.refuses(op.key, op.floor - std::min(op.floor, first));
   if (!height)
     return screen_readers(wire::root_of(op.key), write) &&
-           (!is_part || assembler().screen(at, write));
+           (is_part ? assembler().screen(at, write) : assembler().screen_item(at, write));
   at.state().raise_last_version(first + *height);
   write.waiter.reply(Status::kStale, first + *height);
   return false;

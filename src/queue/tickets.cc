@@ -215,10 +215,39 @@ bool has_part(const Assembly& item, const PartKey& part) {
   return stored_as(item, part) != nullptr;
 }
 
-// A load stores an item's parts one by one, and they say nothing until all are there.
+bool screen_taking_back(const cluster::Locked& at, Registry& registry,
+                        const cluster::Upload& remove, const PartKey& addition) {
+  const std::string seal_text = wire::seal_key(addition.queue, addition.assembly());
+  const Key seal(seal_text);
+  Ruling ruling = not_settled();
+  if (can_rule(at, seal)) {
+    ruling =
+ has_receipt(at, seal) ? rule_on_ended(at, seal, addition, /*is_loaded=*/true) : Ruling{};
+    registry.with(addition.queue, [&](Registry::Queue& queue, Time /*now*/) {
+      const Assembly* const item = queue.assemblies.find(addition.assembly());
+      if (item != nullptr && is_given_out(at, addition, *item)) ruling = too_late_to_load(addition);
+    });
+  }
+  if (ruling.refusal != Status::kOk) remove.waiter.reply(ruling.refusal, 0, ruling.why);
+  return ruling.refusal == Status::kOk;
+}
+
 bool Tickets::is_being_loaded(std::string_view queue) const {
+  return engine_.prefix_locks.is_changing(wire::queue_prefix(queue), engine_.replica.clock().now());
+}
+
+// A load stores an item's parts one by one, and they say nothing until all are there.
+bool Tickets::may_lack_saved_parts(std::string_view queue) const {
   return engine_.prefix_locks.may_be_changing(wire::queue_prefix(queue),
                                               engine_.replica.clock().now());
+}
+
+// With a ticket, an item has all of its saved parts, and may end. A removal would miss its receipt.
+bool Tickets::must_wait(std::string_view queue,
+                        const Assembly& item) const {
+  if (item.tickets.empty()) return may_lack_saved_parts(queue);
+  return engine_.prefix_locks.is_being_removed(wire::queue_prefix(queue),
+                                               engine_.replica.clock().now());
 }
 
 bool Tickets::screen(const cluster::Locked& at, cluster::Upload& put, const PartKey& part) {
@@ -233,7 +262,7 @@ bool Tickets::screen(const cluster::Locked& at, cluster::Upload& put, const Part
   std::vector<std::string> tickets;
   Ruling ruling = not_settled();
   if (can_rule(at, seal) && !has_removal_receipt(at, seal)) {
-    const bool issues_tickets = !part.addition && !is_loaded && !is_being_loaded(part.queue);
+    const bool issues_tickets = !part.addition && !is_loaded && !may_lack_saved_parts(part.queue);
     registry_.with(part.queue, [&](Registry::Queue& queue, Time /*now*/) {
       ruling = has_receipt(at, seal) ? rule_on_ended(at, seal, part, is_loaded)
                                      : rule_on(at, queue, part, is_loaded);
@@ -263,6 +292,31 @@ bool Tickets::screen(const cluster::Locked& at, cluster::Upload& put, const Part
     ruling = {Status::kLeaseInvalid, "the item has gone"};
   put.waiter.reply(ruling.refusal, 0, ruling.why);
   return false;
+}
+
+bool Tickets::screen_saved(const cluster::Locked& at, const cluster::Upload& put,
+                           std::string_view queue, AssemblyId id) {
+  if (wire::is_ticket(put.op.key)) {
+    // The head has issued it while the loader was silent.
+    const store::Object issued = at.find(put.key());
+    if (put.op.deliveries.count == 0 || !at.shard.readable(issued)) return true;
+    const wire::Passed count{
+        .lease = {.item = {at.id, issued.version()}, .deliveries = put.op.deliveries.count},
+        .max_deliveries = put.op.deliveries.limit};
+    registry_.with(wire::ItemKey::parse(put.op.key)->queue,
+                   [&](Registry::Queue& lane, Time now) { lane.backlog.inherit(count, now); });
+    return true;
+  }
+  // A receipt would end the item that a writer has put under that name meanwhile.
+  Ruling ruling = can_rule(at, put.key()) ? Ruling{} : not_settled();
+  if (ruling.refusal == Status::kOk && !has_receipt(at, put.key())) {
+    registry_.with(queue, [&](Registry::Queue& its, Time /*now*/) {
+      if (const Assembly* const item = its.assemblies.settle(id, pending_in(at)))
+        ruling = item->parts.empty() ? not_settled() : Ruling{Status::kExists};
+    });
+  }
+  if (ruling.refusal != Status::kOk) put.waiter.reply(ruling.refusal, 0, ruling.why);
+  return ruling.refusal == Status::kOk;
 }
 
 bool Tickets::describe(const cluster::Locked& at, std::string_view selection,
@@ -298,11 +352,13 @@ bool Tickets::describe(const cluster::Locked& at, std::string_view selection,
 }
 
 Tickets::Plan Tickets::plan(const cluster::Locked& at, Registry::Queue& queue, AssemblyId id) {
-  if (has_inherited_writes(at.partition) || is_being_loaded(queue.name))
-    return {.looks_again = true};
   const Assembly& item = *queue.assemblies.find(id);
+  const bool is_loading = is_being_loaded(queue.name);
+  if (has_inherited_writes(at.partition) || must_wait(queue.name, item))
+    return {.looks_again = true};
   const Progress& progress = Progress::of(item);
-  Plan plan{keys_to_put(queue.name, id, item)};
+  Plan plan{.looks_again = is_loading};
+  if (!is_loading) plan.to_put = keys_to_put(queue.name, id, item);
   for (const Assembly::Ticket& ticket : item.tickets) {
     if (item.names > 0 ? progress.turn_of(ticket).has_value() : !item.coming.empty()) continue;
     plan.to_remove.push_back(ticket.key);

@@ -15,11 +15,14 @@
 
 namespace leasehold::queue {
 
-// The owner of the receipt of an item that all of its readers have had.
+// The owner of the receipt of an item that readers may have had.
 inline constexpr uint64_t kOwnerOfAReadItem = 0x5265616465727321;
 
 // Whether a put of that part would be a repeat.
 bool has_part(const Assembly& item, const wire::PartKey& part);
+// For a load's remove that has kOnlyTheAddition. False if it has answered.
+bool screen_taking_back(const cluster::Locked& at, Registry& registry,
+                        const cluster::Upload& remove, const wire::PartKey& addition);
 
 class Tickets {
  public:
@@ -35,6 +38,9 @@ class Tickets {
 
   // As Assembler::screen().
   bool screen(const cluster::Locked& at, cluster::Upload& put, const wire::PartKey& part);
+  // The same for a load's put of a ticket of that item, or of its receipt.
+  bool screen_saved(const cluster::Locked& at, const cluster::Upload& put, std::string_view queue,
+                    AssemblyId id);
   // As Assembler::describe(), for a take from that selection.
   bool describe(const cluster::Locked& at, std::string_view selection,
                 const Backlog::Picked& ticket, std::vector<wire::DeliveredPart>& parts);
@@ -45,6 +51,8 @@ class Tickets {
 
  private:
   bool is_being_loaded(std::string_view queue) const;
+  bool may_lack_saved_parts(std::string_view queue) const;
+  bool must_wait(std::string_view queue, const Assembly& item) const;
 
   cluster::Engine& engine_;
   Registry& registry_;

@@ -90,7 +90,7 @@ bool Budget::take_if_free(const Entry& entry, PartitionId partition, Chain copie
 
 // Takes room for every copy that cannot be evicted, and for the head's of each that can.
 Result<> Budget::place(Entries& entries, const Entries& last, absl::FunctionRef<uint64_t()> new_id,
-                       bool items_stay) {
+                       Dealing dealing) {
   reset(entries);
   for (const Entry& entry : last) add(entry, -1);
   const Hashing hashing = census_.routes->map.hashing;
@@ -105,9 +105,13 @@ Result<> Budget::place(Entries& entries, const Entries& last, absl::FunctionRef<
     add(entry, partition, is_evictable(entry) ? chain.first(1) : chain, -1);
   }
   LH_TRY(verdict());
-  for (const Entry& entry : entries) {
-    if (may_overdraw(entry)) add(entry, -1);
-  }
+  const auto overdraw = [&] {
+    for (const Entry& entry : entries) {
+      if (may_overdraw(entry)) add(entry, -1);
+    }
+  };
+  if (dealing != Dealing::kFirst) overdraw();
+  const bool items_stay = dealing != Dealing::kEvenly;
   bool fits = true;
   for (Entry& entry : entries) {
     std::optional<wire::ItemKey> item = whole_item(entry);
@@ -125,7 +129,13 @@ Result<> Budget::place(Entries& entries, const Entries& last, absl::FunctionRef<
     item->id = new_id();  // Under its old one, the cluster may have a receipt.
     entry.key = item->in(partition, hashing);
   }
-  return fits ? Result<>() : verdict();
+  if (!fits) return verdict();
+  if (dealing == Dealing::kFirst) {
+    overdraw();
+    std::ranges::stable_partition(
+        entries, [](const Entry& each) { return !is_queued(each) || whole_item(each); });
+  }
+  return {};
 }
 
 Budget::Surplus Budget::place_other_copies(const Entries& entries) {
@@ -169,7 +179,9 @@ Result<std::vector<Stage>> Budget::plan(Entries& entries, const Entries& last,
                                         const std::optional<Entry>& mark,
                                         absl::FunctionRef<uint64_t()> new_id) {
   // Items that are dealt out evenly may not fit on nodes that had room for them where they were.
-  if (!place(entries, last, new_id, false).ok()) LH_TRY(place(entries, last, new_id, true));
+  if (!place(entries, last, new_id, Dealing::kEvenly).ok() &&
+      !place(entries, last, new_id, Dealing::kWhereTheyWere).ok())
+    LH_TRY(place(entries, last, new_id, Dealing::kFirst));
   if (mark) add(*mark, -1);  // It comes before any copy that the load can do without.
   const Surplus surplus = place_other_copies(entries);
   std::stable_partition(entries.begin(), entries.end(),

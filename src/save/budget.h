@@ -41,6 +41,12 @@ class Budget {
                                   absl::FunctionRef<uint64_t()> new_id);
 
  private:
+  // How whole items get their room. Each way is tried if the one before has failed.
+  enum class Dealing : uint8_t {
+    kEvenly,
+    kWhereTheyWere,  // If there is room there.
+    kFirst,          // The same, and they are stored before any seal overdraws a node.
+  };
   using Chain = std::span<const Copy>;
   using Surplus = std::map<std::string, std::vector<uint16_t>>;  // Members, by key.
 
@@ -52,7 +58,7 @@ class Budget {
   bool add(const Entry& entry, int64_t times);
   bool take_if_free(const Entry& entry, PartitionId partition, Chain copies);
   Result<> place(Entries& entries, const Entries& last, absl::FunctionRef<uint64_t()> new_id,
-                 bool items_stay);
+                 Dealing dealing);
   Surplus place_other_copies(const Entries& entries);
   Result<> take_in_turn(const Entry& entry, const std::optional<Entry>& mark,
                         std::vector<Stage>& stages);

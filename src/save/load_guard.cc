@@ -15,10 +15,14 @@ LoadGuard::LoadGuard(const Client& client, client::Core& core, std::string_view 
   if (check_key(key).ok()) mark_ = Entry{.key = key, .retention = {.keep = true}};
 }
 
-Result<> LoadGuard::lock() {
+Result<> LoadGuard::note_losses() {
   const Result<Losses> losses = Losses::so_far(core_, prefix_);
   LH_TRY(losses);
   losses_ = *losses;
+  return {};
+}
+
+Result<> LoadGuard::lock() {
   const Result<bool> taken = lock_.take();
   LH_TRY(taken);
   if (!*taken) {

@@ -21,10 +21,11 @@ class LoadGuard {
   client::PrefixLock& held_lock() { return lock_; }
   PromisedRoom& room() { return room_; }  // It is renewed with the lock.
 
-  const Losses& losses() const { return losses_; }  // When it was locked.
+  const Losses& losses() const { return losses_; }  // As last noted.
 
-  // These come in this order. Only the first changes nothing.
+  // These come in this order. The first two change nothing.
   Result<> lock();
+  Result<> note_losses();  // Those so far have taken nothing that the load stores.
   Result<> put_mark();
   Result<> put_mark_and_remove_the_rest();         // In place of the last.
   Result<> check_lock() { return lock_.check(); }  // Any thread may call it.

@@ -2,7 +2,9 @@
 
 #include <numeric>
 
+#include "base/error.h"
 #include "client/core/round.h"
+#include "client/reads/lookup.h"
 #include "client/writes/write.h"
 #include "save/queues.h"
 
@@ -36,6 +38,30 @@ std::vector<const Entry*> pointers_to(std::span<const Entry> entries) {
   return pointers;
 }
 
+// Whether a repeat of that failed put could give a value more readers than it has reads. An item
+// leaves a receipt, which shuts out a repeat.
+bool may_have_been_read(client::Core& core, const PutItem& put) {
+  return put.options.retention.reads > 0 && !wire::ItemKey::parse(put.key) &&
+         !core.part<client::AbandonedWrites>().writes_of(put.key).empty();
+}
+
+// Nothing tells a value that was consumed from one that never came.
+Result<> check_all_present(client::Core& core, Keys keys) {
+  if (keys.empty()) return {};
+  std::vector<client::Found> found(keys.size());
+  for (size_t i = 0; i < keys.size(); ++i) found[i].index = i;
+  client::Call call(core, kLoadsPatience);
+  client::look_up(call, keys, found, client::Want::kPresence);
+  for (const client::Found& each : found) {
+    if (each.error) return *each.error;
+    if (each.present) continue;
+    return fail(Errc::kUnavailable,
+                "after a fault, the nodes cannot tell whether '{}' was stored and then consumed",
+                printable(keys[each.index]));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<Version>> put_all(client::Core& core, client::PrefixLock& lock,
@@ -48,17 +74,23 @@ Result<std::vector<Version>> put_all(client::Core& core, client::PrefixLock& loc
   for (client::Call call(core, kLoadsPatience);;) {
     const auto results = lock.put(puts, deliveries);
     size_t left = 0;
+    std::vector<std::string_view> unrepeatable;
     for (size_t i = 0; i < results.size(); ++i) {
       if (results[i].ok()) {
         versions[numbers[i]] = results[i]->value_or(0);
         continue;
       }
       if (results[i].error().code != Errc::kUnavailable) return results[i].error();
+      if (may_have_been_read(core, puts[i])) {
+        unrepeatable.push_back(puts[i].key);
+        continue;
+      }
       call.note(results[i].error());
       puts[left] = puts[i];
       deliveries[left] = deliveries[i];
       numbers[left++] = numbers[i];
     }
+    LH_TRY(check_all_present(core, unrepeatable));
     if (left == 0) return versions;
     puts.resize(left);
     LH_TRY(call.pause());
@@ -99,11 +131,11 @@ Result<> Loader::check(const Entries& entries) {
 }
 
 Result<> Loader::store(std::span<const Entry> entries, client::PrefixLock& lock,
-                       PromisedRoom& room) {
+PromisedRoom& room, RedoneItems& redone) {
   if (began_ == Time(0)) began_ = boot_time();
   return for_each_batch(pointers_to(entries), true, [&](Run batch, Bytes values) -> Result<> {
     LH_TRY(lock.check());
-    LH_TRY(store_batch(batch, values, lock));
+    LH_TRY(store_batch(batch, values, lock, redone));
     room.note_stored(batch);
     return {};
   });
@@ -118,19 +150,22 @@ PutItem Loader::put_of(const Entry& entry, Bytes value) const {
   return {entry.key, value, options};
 }
 
-Result<> Loader::store_batch(Run batch, Bytes values, client::PrefixLock& lock) const {
+Result<> Loader::store_batch(Run batch, Bytes values, client::PrefixLock& lock, RedoneItems& redone) const {
   std::vector<PutItem> puts;
   std::vector<wire::Deliveries> deliveries;
   std::vector<const Entry*> entries;
   for (const Entry* entry : batch) {
     const Bytes value = std::exchange(values, values.subspan(entry->size)).first(entry->size);
-    if (is_made_anew(*entry)) continue;
+    if (is_made_anew(*entry) || redone.is_outdated(*entry)) continue;
     puts.push_back(put_of(*entries.emplace_back(entry), value));
     deliveries.push_back(entry->deliveries);
   }
   const Result<std::vector<Version>> versions =
-      put_all(core_, lock, std::move(puts), std::move(deliveries));
+      put_all(core_, lock, puts, std::move(deliveries));
   LH_TRY(versions);
+  for (size_t i = 0; i < puts.size(); ++i) {
+    if ((*versions)[i] == 0) LH_TRY(redone.note_found(*entries[i], puts[i].data));
+  }
   confirm_items(core_, entries, *versions, narrow_queues_);
   return {};
 }

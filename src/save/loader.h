@@ -3,6 +3,7 @@
 
 #include "client/listing/prefix_lock.h"
 #include "save/promised_room.h"
+#include "save/redone_items.h"
 #include "save/workers.h"
 
 namespace leasehold::save {
@@ -20,7 +21,8 @@ class Loader {
 
   Result<> check(const Entries& entries);
   // Queues' items arrive in their order. Every ttl counts from the first call.
-  Result<> store(std::span<const Entry> entries, client::PrefixLock& lock, PromisedRoom& room);
+  Result<> store(std::span<const Entry> entries, client::PrefixLock& lock, PromisedRoom& room,
+ RedoneItems& redone);
   Result<Version> store(const Entry& entry, std::string_view value, client::PrefixLock& lock) const;
 
  private:
@@ -29,7 +31,7 @@ class Loader {
 
   Result<> for_each_batch(Run entries, bool items_in_order, Use use);
   PutItem put_of(const Entry& entry, Bytes value) const;
-  Result<> store_batch(Run batch, Bytes values, client::PrefixLock& lock) const;
+  Result<> store_batch(Run batch, Bytes values, client::PrefixLock& lock, RedoneItems& redone) const;
 
   client::Core& core_;
   const FileReader& file_;
@@ -40,7 +42,8 @@ class Loader {
   Time began_{0};
 };
 
-// Tries again after a fault, so the puts must bear repeating. A version is 0 if the key existed.
+// Tries again after a fault, so the puts must bear repeating. It fails if one with `reads` may have
+// been stored and consumed. A version is 0 if the key existed.
 Result<std::vector<Version>> put_all(client::Core& core, client::PrefixLock& lock,
                                      std::vector<PutItem> puts,
                                      std::vector<wire::Deliveries> deliveries = {});

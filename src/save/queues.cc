@@ -63,7 +63,7 @@ void leave_receipts_for_expired_parts(Entries& entries) {
   }
 }
 
-// The parts of one item with readers.
+// The parts of one item with readers. It empties the keys of those that would be repeats.
 void count_parts_of_item(std::span<Entry* const> entries) {
   std::vector<wire::PartKey> parts;
   parts.reserve(entries.size());
@@ -77,16 +77,19 @@ void count_parts_of_item(std::span<Entry* const> entries) {
     names.insert(part.name);
     if (!part.counted) said = std::max(said, part.parts);
   }
-  // After a merge, a writer's part may have an added one's name. It is then loaded as a repeat.
+  // After a merge, a writer's part may have an added one's name, or another writer's.
   for (const wire::PartKey& part : parts) {
     if (part.addition && additions.contains(part.addition.id)) names.erase(part.name);
   }
   const auto count = static_cast<uint32_t>(std::min<size_t>(names.size(), wire::kMaxParts));
+  std::vector<bool> is_first(parts.size());
+  for (size_t i = 0; i < parts.size(); ++i)
+    is_first[i] = !parts[i].addition && names.erase(parts[i].name) > 0;
   for (size_t i = 0; i < parts.size(); ++i) {
     if (parts[i].addition) continue;
     parts[i].parts = std::max(said, count);
     parts[i].counted = said == 0;
-    entries[i]->key = parts[i].text();
+    entries[i]->key = is_first[i] ? parts[i].text() : "";
   }
 }
 
@@ -218,7 +221,8 @@ void count_writers_parts(Entries& entries) {
   }
   for (const auto& [seal, parts] : items) count_parts_of_item(parts);
   std::erase_if(entries, [&](const Entry& entry) {
-    return wire::PartKey::parse(entry.key) && !written.contains(decider_of(entry));
+    return entry.key.empty() ||
+ (wire::PartKey::parse(entry.key) && !written.contains(decider_of(entry)));
   });
 }
 

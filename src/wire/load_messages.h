@@ -17,7 +17,7 @@ struct LockAnswer {
   enum class Standing : uint8_t {
     kHeld,
     kFollowsALoad,  // A removal holds it, and a load may have stored keys until now.
-    kBlocked,       // Another lock is in the way for `rival_lasts`.
+    kBlocked,       // Other locks are in the way for `rival_lasts`.
     kNotRecalled,   // It `has_lapsed`, and the node may have forgotten a later one too.
     kMayBeLate,     // It is a renewal that is new here, and may have been sent before `last_work`.
   };
@@ -74,6 +74,8 @@ struct FindMarkers {
 inline constexpr uint64_t kWritesOfALoad = uint64_t{1} << 32;
 inline constexpr uint64_t kLoadsBit = uint64_t{1} << 63;  // No other write's id has it.
 constexpr uint64_t load_of(uint64_t id) { return id / kWritesOfALoad; }
+// With this as its `up_to`, a load's remove of a part that a reader has added spares the item.
+inline constexpr Version kOnlyTheAddition = UINT64_MAX;
 
 struct TableRoom {
   int64_t slots = 0;

@@ -39,7 +39,8 @@ std::string Markers::choose_key(const Routes& routes, const Marker& marker) {
   return best;
 }
 
-// A node refuses an attempt that comes after its time, or after the lock has ended.
+// A node refuses an attempt that comes after its time, or after the lock has ended. If other work
+// has made the prefix whole meanwhile, the node wants a renewal first.
 auto Markers::store(Call& call, const Marker& marker) -> Result<Stored> {
   const bool is_own = marker.kind != Marker::Kind::kWhole;
   int refusals = 0;
@@ -56,6 +57,7 @@ auto Markers::store(Call& call, const Marker& marker) -> Result<Stored> {
     if (result.ok()) return Stored{partition, result->value_or(0)};
     const Error& error = result.error();
     if (error.code == Errc::kUnavailable) {
+      if (is_own && error.reason == Reason::kBusy) lock_.renew(0s);
       if (!silent_heads_.insert((*routes)->head_of(partition)).second)
         patience = std::min(2 * patience, call.core().options.timeout);
     } else if (error.code != Errc::kFull ||

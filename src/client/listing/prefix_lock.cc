@@ -124,6 +124,8 @@ Result<bool> PrefixLock::take() {
     if (!rival.ok()) {
       if (rival.error().code != Errc::kUnavailable) return rival.error();
       call.note(rival.error());
+    } else if (all.empty()) {
+      call.note({Errc::kUnavailable, "no node is up"});
     } else if (*rival == 0s) {
       renewed_at_ = confirmed_at_ = asked;
       // Otherwise the rival has finished.
@@ -150,15 +152,33 @@ bool PrefixLock::renew(Duration after) {
   return !lost_;
 }
 
+// A node has only so many locks. Removals meet at the first, or each might hold some nodes' and
+// wait for the rest. One that does not answer is passed over.
+Result<> PrefixLock::await_turn(Call& call, Duration silence_timeout) {
+  for (;;) {
+    const std::vector<Endpoint*> all = nodes();
+    if (all.empty()) return {};
+    const Result<Duration> blocked = tell(call, {all.data(), 1}, /*ends=*/false, silence_timeout);
+    if (!blocked.ok() || *blocked == 0s) return {};
+    // Others' turns are progress. Each one would also shorten the pauses again.
+    if (call.remaining() < core_.options.timeout / 2) call.progressed(boot_time());
+    LH_TRY(call.pause());
+  }
+}
+
 void PrefixLock::make_known_to(Call& call, std::vector<Endpoint*> nodes, Duration silence_timeout) {
   {
     const uint64_t membership = wire::membership_of(core_.router.current()->map);
     const Lock lock(mutex_);
     if (std::exchange(membership_, membership) != membership) known_to_.clear();
   }
+  if (renewed_at_.load() == Time(0)) {
+    const bool has_turn = await_turn(call, silence_timeout).ok();
+    renewed_at_ = boot_time();
+    if (!has_turn) return;  // The call has been interrupted.
+  }
   std::erase_if(nodes, [this](const Endpoint* node) { return is_known_to(*node); });
   if (nodes.empty()) return;
-  if (renewed_at_.load() == Time(0)) renewed_at_ = boot_time();
   const Result<Duration> told = tell(call, nodes, /*ends=*/false, silence_timeout);
   if (!told.ok()) call.note(told.error());
 }
@@ -173,10 +193,10 @@ Result<> PrefixLock::check() {
   return Error{Errc::kLeaseInvalid, wire::kLoadOvertaken};
 }
 
-Result<> PrefixLock::confirm() {
+Result<> PrefixLock::confirm(Duration wait) {
   LH_TRY(check());
   if (!has_lapsed()) return {};
-  for (Call call(core_);;) {
+  for (Call call(core_, wait);;) {
     const Result<Duration> told = tell(call, nodes());
     LH_TRY(check());
     if (!has_lapsed()) return {};
@@ -193,13 +213,14 @@ uint64_t id_of_write(uint64_t lock, uint32_t number) {
 
 uint64_t PrefixLock::next_write_id() { return id_of_write(request_.id, ++writes_); }
 
-Writer PrefixLock::writer() {
-  return {[this] { return next_write_id(); }, [this] { return confirm(); }};
+Writer PrefixLock::writer(Duration wait) {
+  return {[this] { return next_write_id(); }, [this, wait] { return confirm(wait); }};
 }
 
 std::vector<Maybe<Version>> PrefixLock::put(std::span<const PutItem> items,
                                             std::span<const wire::Deliveries> deliveries) {
-  return write_puts(core_, items, writer(), Reading::kFirst, deliveries);
+  const Duration wait = items.empty() ? 0s : items.front().options.wait;
+  return write_puts(core_, items, writer(wait), Reading::kFirst, deliveries);
 }
 
 std::vector<Result<bool>> PrefixLock::remove(Keys keys) {

@@ -34,6 +34,7 @@ class PrefixLock {
   // Fails if it had passed to another when this was called.
   Result<> check();
   // Only a node that knows of the lock will refuse its late writes. This tells those that may not.
+  // It waits while other removals have all the locks.
   void make_known_to(Call& call, std::vector<Endpoint*> nodes, Duration silence_timeout);
   bool is_known_to(const Endpoint& node) const;
   // For a removal: how many nodes, on first taking the lock, have said that a load may have stored
@@ -48,7 +49,10 @@ class PrefixLock {
   uint64_t id() const { return request_.id; }
   // The nodes refuse such a write once the lock has ended or passed to another.
   uint64_t next_write_id();
-  // With those ids.
+  // It gives those ids. Before each attempt it renews the lock if that is due, and waits for the
+  // nodes as a call with that `wait` would.
+  Writer writer(Duration wait = {});
+  // With that writer.
   std::vector<Maybe<Version>> put(std::span<const PutItem> items,
                                   std::span<const wire::Deliveries> deliveries = {});
   std::vector<Result<bool>> remove(Keys keys);
@@ -60,11 +64,11 @@ class PrefixLock {
   };
 
   wire::LockPrefix request_for(const Endpoint& node, bool ends) const;
-  Writer writer();
   std::vector<Endpoint*> nodes() const;
   bool has_lapsed() const;
   // Fails unless half of the nodes have lately said that the lock is still this load's.
-  Result<> confirm();
+  Result<> confirm(Duration wait);
+  Result<> await_turn(Call& call, Duration silence_timeout);
   // Gives what is left of the longest lock that is in the way, or else any error.
   Result<Duration> tell(Call& call, std::span<Endpoint* const> nodes, bool ends = false,
                         Duration silence_timeout = 2 * kRenewEvery);

@@ -59,8 +59,8 @@ std::vector<Result<bool>> write_removes(Core& core, std::span<const RemoveItem> 
                                         const Writer& writer = {});
 // The same within the caller's call, for keys that no other call writes.
 std::vector<Result<bool>> write_removes(Call& call, std::span<const RemoveItem> items);
-// Client::remove_many(), with those ids for its writes.
-std::vector<Result<bool>> remove_keys(Core& core, Keys keys, std::function<uint64_t()> new_id = {});
+// Client::remove_many(), for that writer.
+std::vector<Result<bool>> remove_keys(Core& core, Keys keys, const Writer& writer = {});
 
 // wire::Finish explains these.
 struct FinishItem {

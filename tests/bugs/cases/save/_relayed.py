@@ -8,8 +8,8 @@ from tests.bugs import rig
 class RelayedNode(rig.Node):
     def __init__(self, **settings):
         listen = rig.free_address()
-        self._proxy = rig.Proxy(listen)
-        super().__init__(64, listen=listen, advertise=self._proxy.address, **rig.LEAN | settings)
+        self.proxy = rig.Proxy(listen)
+        super().__init__(64, listen=listen, advertise=self.proxy.address, **rig.LEAN | settings)
 
     def run(self, call, on_request, **options):
         """Starts a program that makes that call of a client. See `Proxy` for `on_request`."""
@@ -20,7 +20,7 @@ class RelayedNode(rig.Node):
                 connection.is_watched = True
             return not hasattr(connection, "is_watched") or on_request(data)
 
-        self._proxy.on_request = screen
+        self.proxy.on_request = screen
         client = (
             f"Client('{self.address}', transport='tcp', name='the relayed program', **{options})"
         )

@@ -3,8 +3,6 @@ removal of that prefix finishes, the job puts new keys, and the put arrives. Loo
 is refused. --control lets the put arrive before the second removal.
 """
 
-# marks: open
-
 import threading
 
 import leasehold
