@@ -126,3 +126,13 @@ storage units.
 | 128 samples, 4 dense fields of 1 MiB | 792 | 242 (3.3x) | 475 (1.7x) |
 
 The gain on dense 4 KiB fields is all in the get: the put takes 42 ms against the built-in 32.
+
+## A checkpoint without storage, after a clear
+
+Such a checkpoint loads though a sample has been cleared since, and a read of that sample raises. These options were judged by reading, and none was built.
+
+| Option | Why not |
+|---|---|
+| Refuse the load, or raise after it | A job clears consumed samples after each checkpoint, so it could hardly ever resume. The manual allows that today |
+| Keep cleared rows until the next checkpoint | A clear would free no room, so a job that waits for room would never reach that checkpoint |
+| Drop those samples from the controller's state | A read's error would become a silent loss |

@@ -111,3 +111,16 @@ So a job that has filled its limit with such keys can load its own save, though 
 
 A node on its own gets a queue back in the save's order, unless it must evict for it. A cluster's queue is roughly oldest first, as ever.
 Ages rest on disk. A queue goes to the nodes that share its `limit`. Nodes learn that from its writers or from a load, and keep it with its items. One with no known limit that only some of the nodes headed then goes to as many again.
+
+## A rollback whose node fails
+
+A rollback removes the old contents first, and fails if a node then stays away and the rest have no room for two copies. These options were judged by reading, and none was built.
+
+| Option | Why not |
+|---|---|
+| Store the save beside the old contents, and then switch | It needs room for both, which near-full nodes never have |
+| Refuse a load that would not fit with one node fewer | It refuses most rollbacks on such nodes, for a fault that seldom comes |
+| Overwrite each key in place | A failed load would leave old and saved values mixed, and all readable. That is worse than missing keys |
+| Store one copy while the node is away | The load would return with less than it promises |
+
+No order of writes makes room for the second copies. The save stays intact, so the load can be repeated once the node is back.

@@ -110,8 +110,7 @@ Result<std::string> Client::put_under(std::string_view prefix, Bytes data,
   return std::move(put_many_under(prefix, {&value, 1}, options)[0]);
 }
 
-std::vector<Result<bool>> client::remove_keys(Core& core, Keys keys,
-                                              const Writer& writer) {
+std::vector<Result<bool>> client::remove_keys(Core& core, Keys keys, const Writer& writer) {
   std::vector<RemoveItem> items;
   items.reserve(keys.size());
   for (const std::string_view key : keys) items.push_back({key});

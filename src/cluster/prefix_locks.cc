@@ -12,7 +12,8 @@ constexpr size_t kMostPrefixLocks = 1024;
 constexpr size_t kMostLocksOfAJob = 128;
 constexpr Duration kPatienceWithALoader = 30s;
 
-// The put of a marker has an ordinary id, but its key names its lock. This is 0 for any other write.
+// The put of a marker has an ordinary id, but its key names its lock. This is 0 for any other
+// write.
 uint64_t lock_marked_by(std::string_view key, uint64_t write) {
   if (!is_marker_key(key) || (write & wire::kLoadsBit) != 0) return 0;
   const std::optional<wire::Marker> marker = wire::Marker::in(key);

@@ -222,7 +222,7 @@ bool screen_taking_back(const cluster::Locked& at, Registry& registry,
   Ruling ruling = not_settled();
   if (can_rule(at, seal)) {
     ruling =
- has_receipt(at, seal) ? rule_on_ended(at, seal, addition, /*is_loaded=*/true) : Ruling{};
+        has_receipt(at, seal) ? rule_on_ended(at, seal, addition, /*is_loaded=*/true) : Ruling{};
     registry.with(addition.queue, [&](Registry::Queue& queue, Time /*now*/) {
       const Assembly* const item = queue.assemblies.find(addition.assembly());
       if (item != nullptr && is_given_out(at, addition, *item)) ruling = too_late_to_load(addition);
@@ -243,8 +243,7 @@ bool Tickets::may_lack_saved_parts(std::string_view queue) const {
 }
 
 // With a ticket, an item has all of its saved parts, and may end. A removal would miss its receipt.
-bool Tickets::must_wait(std::string_view queue,
-                        const Assembly& item) const {
+bool Tickets::must_wait(std::string_view queue, const Assembly& item) const {
   if (item.tickets.empty()) return may_lack_saved_parts(queue);
   return engine_.prefix_locks.is_being_removed(wire::queue_prefix(queue),
                                                engine_.replica.clock().now());

@@ -130,8 +130,8 @@ Result<> Loader::check(const Entries& entries) {
   return for_each_batch(in_order, false, [](Run, Bytes) { return Result<>(); });
 }
 
-Result<> Loader::store(std::span<const Entry> entries, client::PrefixLock& lock,
-PromisedRoom& room, RedoneItems& redone) {
+Result<> Loader::store(std::span<const Entry> entries, client::PrefixLock& lock, PromisedRoom& room,
+                       RedoneItems& redone) {
   if (began_ == Time(0)) began_ = boot_time();
   return for_each_batch(pointers_to(entries), true, [&](Run batch, Bytes values) -> Result<> {
     LH_TRY(lock.check());
@@ -150,7 +150,8 @@ PutItem Loader::put_of(const Entry& entry, Bytes value) const {
   return {entry.key, value, options};
 }
 
-Result<> Loader::store_batch(Run batch, Bytes values, client::PrefixLock& lock, RedoneItems& redone) const {
+Result<> Loader::store_batch(Run batch, Bytes values, client::PrefixLock& lock,
+                             RedoneItems& redone) const {
   std::vector<PutItem> puts;
   std::vector<wire::Deliveries> deliveries;
   std::vector<const Entry*> entries;
@@ -160,8 +161,7 @@ Result<> Loader::store_batch(Run batch, Bytes values, client::PrefixLock& lock, 
     puts.push_back(put_of(*entries.emplace_back(entry), value));
     deliveries.push_back(entry->deliveries);
   }
-  const Result<std::vector<Version>> versions =
-      put_all(core_, lock, puts, std::move(deliveries));
+  const Result<std::vector<Version>> versions = put_all(core_, lock, puts, std::move(deliveries));
   LH_TRY(versions);
   for (size_t i = 0; i < puts.size(); ++i) {
     if ((*versions)[i] == 0) LH_TRY(redone.note_found(*entries[i], puts[i].data));

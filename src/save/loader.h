@@ -22,7 +22,7 @@ class Loader {
   Result<> check(const Entries& entries);
   // Queues' items arrive in their order. Every ttl counts from the first call.
   Result<> store(std::span<const Entry> entries, client::PrefixLock& lock, PromisedRoom& room,
- RedoneItems& redone);
+                 RedoneItems& redone);
   Result<Version> store(const Entry& entry, std::string_view value, client::PrefixLock& lock) const;
 
  private:
@@ -31,7 +31,8 @@ class Loader {
 
   Result<> for_each_batch(Run entries, bool items_in_order, Use use);
   PutItem put_of(const Entry& entry, Bytes value) const;
-  Result<> store_batch(Run batch, Bytes values, client::PrefixLock& lock, RedoneItems& redone) const;
+  Result<> store_batch(Run batch, Bytes values, client::PrefixLock& lock,
+                       RedoneItems& redone) const;
 
   client::Core& core_;
   const FileReader& file_;

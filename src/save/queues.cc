@@ -222,7 +222,7 @@ void count_writers_parts(Entries& entries) {
   for (const auto& [seal, parts] : items) count_parts_of_item(parts);
   std::erase_if(entries, [&](const Entry& entry) {
     return entry.key.empty() ||
- (wire::PartKey::parse(entry.key) && !written.contains(decider_of(entry)));
+           (wire::PartKey::parse(entry.key) && !written.contains(decider_of(entry)));
   });
 }
 

@@ -298,7 +298,8 @@ class Removal {
 
   std::vector<Result<bool>> remove(Keys keys) {
     if (is_for_a_load()) return lock_.remove(keys);
-    return client::remove_keys(call_.core(), keys, takes_a_lock() ? lock_.writer() : client::Writer());
+    return client::remove_keys(call_.core(), keys,
+                               takes_a_lock() ? lock_.writer() : client::Writer());
   }
 
   // A merge may take what the marks cover: the key that was spared, or the work's own marker.
