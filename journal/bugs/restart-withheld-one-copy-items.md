@@ -8,6 +8,6 @@
 
 **Fix.** No other node has had the holder's own items, so it opens those at once, under the leases in its segment. Only the stand-in's items wait. A partition that has never had a chain needs no briefing. At first those leases lapsed at once if the stand-in had given way in a planned step, which the simulator found.
 
-**Tests.** `restart_withholds_items_with_one_copy` and `restart_makes_new_items_with_one_copy_say_redelivered`.
+**Tests.** `restart_withholds_items_with_one_copy`, `restart_gives_a_held_one_copy_item_to_another_taker` and `restart_makes_new_items_with_one_copy_say_redelivered`.
 
 **Cost.** None.
