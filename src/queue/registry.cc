@@ -403,7 +403,8 @@ Result<wire::Inspection> Registry::inspect(const wire::Inspect& request) {
     queue.backlog.admit_arrivals(now);
     seen.ready_steps =
         queue.lowest_ready_steps(std::min(request.ready_steps, wire::kMostReadySteps));
-    queue.quota.gathering() = {request.ready_steps, now + Gathering::kLasts};
+    queue.quota.gathering() = {request.lacks_items ? request.ready_steps : 0,
+                               now + Gathering::kLasts};
     queue.root().quota.serve(now);
   }
   return seen;

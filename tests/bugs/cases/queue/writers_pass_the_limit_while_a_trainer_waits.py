@@ -3,8 +3,6 @@ The limit holds the trainer's batch. Looks for a queue that holds over five time
 --control has a trainer that is busy instead.
 """
 
-# marks: open
-
 import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
