@@ -35,6 +35,18 @@ Each item sees the same steps in the same order, so the old reasoning holds. Thr
 
 The same steps build the index by step and a reader's selection. Dropping old items goes on in slices too.
 
+## Measured
+
+One of six nodes was killed while its pair held a queue of 15 million items. This is one run, on four cores.
+
+| | Before, with 8 million | Now |
+|---|---|---|
+| The partner was marked down | 6 times in 30 s | Never |
+| Slowest read of kept keys; put; put into the queue | All failed | 0.05 s; 0.8 s; 0.3 s |
+| Until the queue's counts had every item as ready | Never | 6.4 s |
+
+The change to the threads alone already ended the flapping at 8 million items, and after the one take.
+
 ## What is left
 
 - The counts of a queue with readers walk all its held items. During a failover those are all of the partition's.

@@ -100,7 +100,7 @@ constexpr std::array kDamageProbes{"control.damaged_copy_returned"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
 constexpr std::array kQueueProbes{
     "queue.item_withheld",      "queue.lease_expired",   "queue.leases_passed_on",
-    "queue.offer_passed",       "queue.receipt",         "queue.standby_became_the_item",
+    "queue.left_in_arrears", "queue.offer_passed",       "queue.receipt",         "queue.standby_became_the_item",
     "queue.standby_not_needed", "queue.offer_withdrawn", "queue.taker_resumed",
     "sim.done_lost_the_race",   "sim.lead_followed",     "sim.share_fetched",
     "sim.share_ended"};

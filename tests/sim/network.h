@@ -28,6 +28,7 @@ class Network {
   std::multiset<std::pair<int, int>> cuts;
   std::map<std::pair<int, int>, Duration> lags;  // What is sent that way takes so much longer.
   std::map<int, Duration> slow_hosts;            // As does all that those send or get.
+  std::map<std::string, Duration> write_queues;  // Of the writes that peers send to that address.
   size_t stalls_permille = 0;
 
  private:

@@ -51,7 +51,8 @@ class Process::Worker final : public cluster::Links {
     Link& link = link_to(peer, lane_for(traffic));
     if (is_answered(traffic) && link.unanswered++ == 0) link.moved = world_.now();
     if (!link.socket) return;
-    link.socket->out->lag_by(lags_[link.lane].out);
+    const Duration queue = process_.fleet_.network.write_queues[peer->member.address];
+    link.socket->out->lag_by(lags_[link.lane].out + queue);
     link.socket->in->lag_by(lags_[link.lane].back);
     link.socket->out->send(std::string(frame));
     if (trailer.empty()) return;

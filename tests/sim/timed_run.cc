@@ -15,6 +15,7 @@ constexpr Duration kReads = 100ms;  // Of a key that no write is waiting on.
 constexpr Duration kPutsAfterACut = 2s;
 constexpr Duration kToLeaveOutAStaller = 3500ms;
 constexpr Duration kCallsBesideAStaller = 100ms;  // Once it is out.
+constexpr Duration kToLeaveOutASlowNode = 10s;  // Its queue takes half of that to grow.
 constexpr Duration kCatchUp = 10s;
 
 Setting calm_setting(World& world) {
@@ -56,7 +57,7 @@ class TimedRun {
     Machine& victim = fleet_.machines[world_.below(fleet_.machines.size())];
     (this->*world_.one_of({&TimedRun::kill, &TimedRun::freeze, &TimedRun::stall,
                            &TimedRun::cut_from_peers, &TimedRun::cut_from_client,
-                           &TimedRun::lag_to_client, &TimedRun::slow_down}))(victim);
+                           &TimedRun::lag_to_client, &TimedRun::slow_down, &TimedRun::fall_behind}))(victim);
     for (const Time back = world_.now(); !fleet_.whole(); sleep(100ms)) {
       if (world_.now() - back > kCatchUp) world_.violate("time: a node did not catch up");
     }
@@ -94,20 +95,38 @@ class TimedRun {
   }
 
   // All that it sends and gets takes longer, but less than a failover would. So it keeps its
-  // copies, and nothing is repaired. Keys enough to spread the work evenly are written.
+  // copies, and nothing is repaired.
   void slow_down(Machine& victim) {
     fleet_.network.slow_hosts[victim.host] = 60ms + world_.up_to(40ms);
-    working_ = true;
-    for (size_t i = 0; i < keys_.size(); ++i) {
-      user_.program().repeat(working_, 100ms, [this, i] {
-        timed("put", kPutsAfterSilence, [&] { return put(keys_[i]); });
-      });
-    }
-    sleep(6s);
-    working_ = false;
-    await_idle(world_, {{&user_.program()}});
+    write_for(6s, kPutsAfterSilence, 0s);
     fleet_.network.slow_hosts.clear();
     sleep(15s);
+  }
+
+  // Writes also queue for it, for longer than that.
+  void fall_behind(Machine& victim) {
+    fleet_.network.slow_hosts[victim.host] = 60ms + world_.up_to(40ms);
+    for (Duration queue = 50ms; queue <= 2800ms; queue += 50ms)  // Its answers never stop.
+      world_.after(queue, [&, queue] { fleet_.network.write_queues[victim.address()] = queue; });
+    write_for(kToLeaveOutASlowNode, kToLeaveOutASlowNode, 3s);
+    write_for(3s, kCallsBesideAStaller, 0s);
+    fleet_.network.slow_hosts.clear();
+    fleet_.network.write_queues.clear();
+    changed_ = keys_.size();
+    sleep(15s);
+  }
+
+  // Keys enough to spread the work evenly are written, each at a pace of its own within `spread`.
+  void write_for(Duration time, Duration limit, Duration spread) {
+    working_ = true;
+    for (size_t i = 0; i < keys_.size(); ++i) {
+      user_.program().repeat(working_, 100ms + world_.up_to(spread), [this, i, limit] {
+        timed("put", limit, [&] { return put(keys_[i]); });
+      });
+    }
+    sleep(time);
+    working_ = false;
+    await_idle(world_, {{&user_.program()}});
   }
 
   // Clients and etcd still reach it.
