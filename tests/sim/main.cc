@@ -98,12 +98,20 @@ constexpr std::array kReaderProbes{"counts.beyond_the_log", "counts.consumption_
                                    "counts.too_late"};
 constexpr std::array kDamageProbes{"control.damaged_copy_returned"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
-constexpr std::array kQueueProbes{
-    "queue.item_withheld",      "queue.lease_expired",   "queue.leases_passed_on",
-    "queue.left_in_arrears", "queue.offer_passed",       "queue.receipt",         "queue.standby_became_the_item",
-    "queue.standby_not_needed", "queue.offer_withdrawn", "queue.taker_resumed",
-    "sim.done_lost_the_race",   "sim.lead_followed",     "sim.share_fetched",
-    "sim.share_ended"};
+constexpr std::array kQueueProbes{"queue.item_withheld",
+                                  "queue.lease_expired",
+                                  "queue.leases_passed_on",
+                                  "queue.left_in_arrears",
+                                  "queue.offer_passed",
+                                  "queue.receipt",
+                                  "queue.standby_became_the_item",
+                                  "queue.standby_not_needed",
+                                  "queue.offer_withdrawn",
+                                  "queue.taker_resumed",
+                                  "sim.done_lost_the_race",
+                                  "sim.lead_followed",
+                                  "sim.share_fetched",
+                                  "sim.share_ended"};
 constexpr std::array kPlacedProbes{
     "placed.abandoned",    "placed.leftover_removed", "placed.refused",
     "placed.spilt",        "placed.compared",         "placed.only_loaded",

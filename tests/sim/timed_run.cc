@@ -15,7 +15,7 @@ constexpr Duration kReads = 100ms;  // Of a key that no write is waiting on.
 constexpr Duration kPutsAfterACut = 2s;
 constexpr Duration kToLeaveOutAStaller = 3500ms;
 constexpr Duration kCallsBesideAStaller = 100ms;  // Once it is out.
-constexpr Duration kToLeaveOutASlowNode = 10s;  // Its queue takes half of that to grow.
+constexpr Duration kToLeaveOutASlowNode = 10s;    // Its queue takes half of that to grow.
 constexpr Duration kCatchUp = 10s;
 
 Setting calm_setting(World& world) {
@@ -57,7 +57,8 @@ class TimedRun {
     Machine& victim = fleet_.machines[world_.below(fleet_.machines.size())];
     (this->*world_.one_of({&TimedRun::kill, &TimedRun::freeze, &TimedRun::stall,
                            &TimedRun::cut_from_peers, &TimedRun::cut_from_client,
-                           &TimedRun::lag_to_client, &TimedRun::slow_down, &TimedRun::fall_behind}))(victim);
+                           &TimedRun::lag_to_client, &TimedRun::slow_down,
+                           &TimedRun::fall_behind}))(victim);
     for (const Time back = world_.now(); !fleet_.whole(); sleep(100ms)) {
       if (world_.now() - back > kCatchUp) world_.violate("time: a node did not catch up");
     }
