@@ -91,7 +91,8 @@ nb::object outcome(PyLease& self) {
 
 // To end a pin may let go of the GIL, so no other thread must find it meanwhile.
 std::optional<client::Pin> take(std::optional<client::Pin>& pin) {
-  std::optional<client::Pin> taken = std::move(pin);
+  std::optional<client::Pin> taken;
+  if (pin) taken.emplace(std::move(*pin));
   pin.reset();
   return taken;
 }

@@ -8,6 +8,8 @@ namespace {
 
 using Answer = Call::Answer;
 
+constexpr Duration kShortestDoubt = 10s;  // No get gives up on its count sooner.
+
 wire::TokenBytes token_of(const Lease& lease) {
   wire::TokenBytes token;
   LH_CHECK(wire::decode(lease.token().substr(0, sizeof token), token));
@@ -118,6 +120,7 @@ Answer User::get(std::span<const std::string> keys) {
   const std::vector<Call*> calls = begin_gets(keys);
   const std::vector<std::string_view> names(keys.begin(), keys.end());
   const Duration wait = world_.percent(3) ? world_.up_to(300ms) : 0s;
+  const Time began = boot_time();
   const bool is_each = world_.percent(10);
   const std::vector<Maybe<std::string>> values =
       is_each ? get_each(names, wait) : program_.client().get_many(names, wait);
@@ -130,6 +133,10 @@ Answer User::get(std::span<const std::string> keys) {
       const uint64_t value = value_of(bytes);
       const Version version = fleet_.grants.version_of(value);
       if (bytes != bytes_of(value, bytes.size())) world_.violate("P1: a get gave the wrong bytes");
+      if (doubt != nullptr) LH_PROBE("sim.get_was_unconfirmed");
+      if (doubt != nullptr && boot_time() - began < kShortestDoubt &&
+          !fleet_.has_turned_a_log_over(Key(keys[i]).partition()))
+        world_.violate("reads: a get of {} was unconfirmed too soon", keys[i]);
       calls[i]->value = value;
       calls[i]->version = version;
       if (is_each || had.emplace(keys[i], version).second) {  // A batch is one reader.

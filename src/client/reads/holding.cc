@@ -416,7 +416,8 @@ Result<> Holding::result_of_count() const {
                                printable(key),
                                is_unauthorized ? "the nodes now refuse this client's secret"
                                                : "no node could tell in time"),
-                   Reason::kReadUnconfirmed, std::make_shared<UnconfirmedRead>(grant.size)};
+                   Reason::kReadUnconfirmed,
+                   std::make_shared<UnconfirmedRead>(UnconfirmedRead{grant.size})};
     }
   }
   return {};
