@@ -106,6 +106,8 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [A tally lists its counts](replication/listing-the-counts.md) | An object's record lists its counts, so each is added once |
 | [A second look at reads that are counted as writes](replication/counted-reads-second-look.md) | An independent check of counted reads |
 | [Counting the reads of a `reads=k` object](replication/read-counts.md) | Each copy counted what it served. **Replaced** by [counts that are writes](replication/counting-reads-as-writes.md) |
+| [An unconfirmed read is an error that carries the value](replication/an-unconfirmed-read-is-an-error.md) | No get succeeds without its count, and no value is dropped for lack of one |
+| [A stand-in keeps notes of reads](replication/notes-of-reads.md) | So a count needs no room for its value |
 
 ## Membership and failures
 
@@ -148,6 +150,10 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [Why a move makes calls slow](cluster/why-moves-are-slow.md) | Edits were many, dear and followed up late. Moves now go in rounds. From [the rig for moves](testing/moves-under-load.md) |
 | [Pacing repair](cluster/pacing-repair.md) | A sender is paced by the wait that it adds at each receiver |
 | [The command line, monitoring and CI](cluster/operations.md) | The command line and monitoring |
+| [The wait for an only copy ends, and the data does not](cluster/absent-copies.md) | A node that returns late brings its values back, less a record of removals |
+| [Liveness waits for no data](cluster/liveness-apart-from-data.md) | Health checks take no lock of the data, and long queues go in slices |
+| [One judge of lateness](cluster/one-judge.md) | Lateness counts against a member only while it is the exception |
+| [A client that waits sends less than one that works](cluster/waiting-sends-less.md) | Lateness closes no connection, and one budget pays for all retries |
 
 ## Work queues
 
@@ -166,6 +172,7 @@ There is also an entry for [each bug](bugs/README.md), and for each check of [te
 | [What counts as a delivery](queues/counting-deliveries.md) | A delivery counts if there is a sign that it was tried |
 | [Deliveries through a merge](queues/deliveries-through-a-merge.md) | A joiner keeps the counts in memory |
 | [One writer on unequal nodes](queues/queue-on-unequal-nodes.md) | A distant writer chooses nodes in proportion to their partitions |
+| [Keys that pass for a queue's](queues/reserved-keys.md) | A plain put refuses them |
 
 ## Weights
 

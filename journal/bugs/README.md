@@ -695,3 +695,65 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [Slurm's warning ended the cluster under its command](bug-slurm-signal-ends-the-cluster.md)
 - [The Slurm script waited for ever for a node that was killed before it was ready](bug-slurm-waits-for-a-dead-node.md)
 - [Tests that failed when a thread stalled](bug-tests-that-failed-after-a-stall.md)
+
+## Fixed for 0.5.0
+
+- [The first record of removals had gaps](absent-items-and-values-came-back-wrongly.md)
+- [A batch that was taken in an `except` block was never handed back](batch-taken-in-an-except-block.md)
+- [`aio.call` returned a value that its function had never processed](bug-aio-call-returned-an-unprocessed-value.md)
+- [A batch used a read for each repeat of a key, and used reads before it returned](bug-batch-used-reads-that-it-did-not-return.md)
+- [One burst of counts kept the cluster down after the calls had ended](bug-burst-of-counts-kept-the-cluster-down.md)
+- [Overload took running nodes out](bug-busy-nodes-are-taken-out.md)
+- [A crashed reader's objects stayed for ever if their node stalled at the expiry](bug-claims-that-lapse-in-a-stall.md)
+- [Closing a stream waited for the rest of the model](bug-closing-a-stream-waits-for-the-model.md)
+- [Counts froze every Python thread, and switched Ctrl-C off](bug-counts-froze-threads-and-switched-ctrl-c-off.md)
+- [A count needed room for its value, and waited behind its repair](bug-counts-needed-room-and-waited-for-repair.md)
+- [One damaged value starved the later gets of its key](bug-damaged-value-starved-its-key.md)
+- [`leasehold get` used its read, and then could not name its file](bug-get-command-used-its-read-and-lost-the-file.md)
+- [`get_each` skipped a key at each Ctrl-C, and gave up before its `wait`](bug-get-each-skipped-keys-and-gave-up-early.md)
+- [A lease said to discard its bytes, and used the read](bug-lease-said-discard-and-used-the-read.md)
+- [Three loads failed with nothing in their way](bug-load-fails-with-nothing-in-its-way.md)
+- [A load gave an item its reservation's step](bug-load-gives-a-reservations-step.md)
+- [A load mixed a writer's item with the save's, or erased it](bug-load-mixes-a-writers-item-with-the-saves.md)
+- [A load stored consumed values again](bug-load-stores-consumed-values-again.md)
+- [A long queue took running nodes out](bug-long-queue-takes-nodes-out.md)
+- [A member's new flag made a release's records unreadable](bug-members-flag-broke-the-records.md)
+- [Five small bugs of the Python client](bug-python-dtypes-flags-enums-and-reasons.md)
+- [A queue's put took effect again](bug-queue-puts-are-sent-again.md)
+- [A refused count made an unread value evictable](bug-refused-count-spent-its-lease.md)
+- [A release gave true without a count, or false without a reason](bug-release-gave-true-without-a-count.md)
+- [Removals blocked each other, lost their locks, and left late markers](bug-removals-locks.md)
+- [A retried write of a load or a removal passed for an earlier one's](bug-retry-passes-for-another-locks-write.md)
+- [A save replaced a better one, and a load succeeded without lost values](bug-save-replaces-a-better-one.md)
+- [An editor did not notice that it stalled](bug-stalling-editor-stays.md)
+- [TransferQueue: failed puts, lost samples and later versions](bug-tq-failed-puts-and-later-versions.md)
+- [A resumed TransferQueue job with a `ttl` saved without its lost samples](bug-tq-restored-rows-pass-for-expired.md)
+- [A get returned a value whose read it could not confirm](bug-unconfirmed-get-returned-its-value.md)
+- [An open view showed wrong bytes](bug-view-showed-wrong-bytes.md)
+- [What the fixes of counts broke, and missed](bug-what-the-fixes-of-counts-broke.md)
+- [`ready`, `stop` and jobs' shares forgot single partitions](checks-forgot-single-partitions.md)
+- [A cluster collapsed under its own retries](cluster-collapsed-under-its-retries.md)
+- [A detached batch took back what its share had handed back](detached-batch-took-back-its-items.md)
+- [`done` freed items that a share had read as zeros](done-freed-items-read-as-zeros.md)
+- [A client's first take overstayed its wait](first-take-overstayed-its-wait.md)
+- [Items with readers skipped two rules of `parts`](items-with-readers-skipped-two-rules-of-parts.md)
+- [Loaders and two recipes stopped early](loaders-and-recipes-stopped.md)
+- [A node that was lost in a move left half an item](lost-donor-left-half-an-item.md)
+- [Marks of removed prefixes stopped removals, and held up a node's return](marks-stopped-removals-and-returns.md)
+- [A queue's handle that an earlier release had pickled failed when used](old-pickled-queue-handle.md)
+- [A placed put was `Full` in an empty cluster](placed-put-was-full-in-an-empty-cluster.md)
+- [A publish that waited for room turned spilling off](publish-that-waited-turned-spilling-off.md)
+- [A reader's `min_step` left items behind for good](readers-drops-missed-items.md)
+- [A refused `done(add=)` kept its earlier parts](refused-additions-kept-their-room.md)
+- [A put that a copy refused made its item look finished](refused-put-finished-its-item.md)
+- [Reservations lapsed while their writers lived](reservations-lapsed-while-in-use.md)
+- [A clean restart withheld items with one copy](restart-withheld-one-copy-items.md)
+- [A save kept the rest of an item whose part had just expired](save-kept-the-rest-of-an-expired-item.md)
+- [Shares gave what an earlier step had changed](shares-gave-what-a-step-had-changed.md)
+- [A standby did not say that its item may have been delivered](standby-hid-an-earlier-delivery.md)
+- [`queue take --add` hung beside its worker, or stored half a part](take-command-and-its-workers-pipe.md)
+- [`stale="wait"` passed over stragglers in four ways](takes-passed-over-stragglers.md)
+- [Timers and addresses erased intact values with one copy](timers-erased-only-copies.md)
+- [A user's key passed for a queue's](users-keys-passed-for-a-queues.md)
+- [Writers that disagreed about `copies` split an item](writers-that-disagreed-about-copies.md)
+- [Wrong answers about lost values](wrong-answers-about-lost-values.md)

@@ -25,3 +25,8 @@ Where a test was changed or replaced, a model that had not made the change judge
 - [Tests that changed as readers began to wait for each other, and older loosened ones](test-changes-waiting-readers.md)
 - [Tests and promises that changed as the count began to decide](test-changes-the-count-decides.md)
 - [Tests and promises that changed with the last recorded runs, and the release's bug cases](test-changes-last-recorder-and-bug-cases.md)
+- [A job's fill on four nodes](test-a-job-fills-its-share.md)
+- [Tests that changed with absent copies and the one judge](test-changes-absent-copies-and-the-judge.md)
+- [Tests that changed with the fixes of queues, saves, the upgrade and the Python client](test-changes-queues-saves-and-clients.md)
+- [The test of a copy that keeps stalling](test-changes-stalling-copy.md)
+- [Changed tests of b07090d0 and c622bcdb](test-changes-unconfirmed-reads.md)
