@@ -140,16 +140,16 @@ void Registry::follow(const Heads::Change& change, Queue& queue, Time leases_end
 
 // Does one slice of the queues' arrears.
 void Registry::catch_up(Time now) {
-  in_arrears_.reset();
+  PartitionSet in_arrears;
   is_behind_ = false;
   size_t budget = slice_;
   for (Queue* queue : queues_.awake()) {
     queue->catch_up(budget);
     collect_due(queue->name, *queue, now);
-    queue->backlog.arrears().each_partition(
-        [this](PartitionId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { in_arrears_.set(id); });
+    queue->backlog.arrears().each_partition([&](PartitionId id) { in_arrears.set(id); });
     is_behind_ |= queue->is_behind();
   }
+  in_arrears_ = in_arrears;
   if (is_behind_) LH_PROBE("queue.left_in_arrears");
   for (auto& [to, word] : std::exchange(unsent_words_, {})) {
     word.unsure_for -= std::min(word.unsure_for, now);
