@@ -9,3 +9,6 @@
 | A dead remover's marker arrived after another removal had finished, and saves were refused | Nothing fenced that put, since a live remover must be able to go on | The node asks for a renewal first, which a dead one never sends | `save/dead_removers_late_marker_refuses_saves` |
 
 **Cost.** A removal that finds keys makes one more round trip, or waits out one silence if the first node has just failed.
+
+**Still open.** The crowd's fix is shown only by its small case. With all 20 nodes and 400 clients on two busy cores, 332 calls still failed, nearly all with "no answer". With a `timeout` of 60 s all succeeded, but in 92 s, against 9 s for 100 at a time. It was not run on idle cores.
+The likely cause is that a removal passes over a first node that is silent for 1 s, which under such load lets the whole crowd through.
