@@ -7,7 +7,7 @@
 | The next reboot after `ready` lost values | `ready` and `copies_missing` ignored the merge that brings a node its removals | Both count it | `next_reboot_after_ready_*` |
 | `stop` lost a paused node's values | It trusted `fewest_copies` | A silent member with such values refuses it too | `stop_loses_a_paused_*` |
 | A job within its limit was evicted after a restart or a join | Its share followed the ordinary partitions, but placed values lie where they were put | The share of a job with such values falls only as they go | `returning_node_evicts_*`, `restart_evicts_*`, `join_evicts_*`, `left_out_node_evicts_*` |
-| A drain evicted unread values beside empty nodes | Receivers were chosen by their number of partitions | Only the members with most room receive | `drain_evicts_only_copies_*` |
+| A drain evicted unread values beside empty nodes | Receivers were chosen by their number of partitions | Only the members with most room receive. At first no node said that it had room until it took part in a move, so one run in three still evicted two values | `drain_evicts_only_copies_*` |
 | A damaged value missed | With no entry left, the node reported no damage in single partitions | It goes by their saved terms | `damaged_last_*` |
 | Both sides of a cut served one key | The editor alone counted as half of the cluster, while the other two vouched for each other | Two members must adopt the map before a stand-in takes writes | `lone_editor_*` |
 | Reads waited out their timeout | Only an edit ended `Member::expected`, and etcd was down | The client ends it after 2.5 s | `reads_wait_out_*` |
