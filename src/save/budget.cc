@@ -132,8 +132,8 @@ Result<> Budget::place(Entries& entries, const Entries& last, absl::FunctionRef<
   if (!fits) return verdict();
   if (dealing == Dealing::kFirst) {
     overdraw();
-    std::ranges::stable_partition(
-        entries, [](const Entry& each) { return !is_queued(each) || whole_item(each); });
+    std::stable_partition(entries.begin(), entries.end(),
+                          [](const Entry& each) { return !is_queued(each) || whole_item(each); });
   }
   return {};
 }
