@@ -18,4 +18,4 @@ A model that made none of these changes compared each test at 3bd1d0c9 and 2bc21
 | `OfManyMembersThatAreAboutAsSlow...`, and the set-up in `singles_test.cc` | Lags of 2 to 10 s in place of 0.2 to 1 s. One of many equally slow nodes is no longer demoted | No | The same change. Both still check who is left out |
 | The simulator's timed run, `slow_down` | Beside a node that is 60 to 100 ms slow, puts had to be back under 100 ms after 3 s. Now they need only stay under 2 s | No | This gives up a bound on speed, and nothing replaces it: no timed run now has a node slow enough to be left out. Add one with a lag over 2 s and the old bound, and record the cost |
 
-The deleted test that still passes was then restored, and the manual brought up to date. The timed run with a lag of over 2 s is still missing.
+The deleted test that still passes was then restored, and the manual brought up to date. The timed run was added in `6608f523`.
