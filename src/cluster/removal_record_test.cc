@@ -10,6 +10,7 @@ class RemovalRecord : public OneNode {
   static constexpr Term kLeftIn = 5;
 
   void adopt_single(leasehold::Partition partition) {
+    key_ = Key("ordinary");  // map_with() has no place for a single partition.
     const std::shared_ptr<PartitionMap> map = map_with({});
     map->partitions.resize(kAllPartitions);
     partition.chain = {in_sync(0)};
