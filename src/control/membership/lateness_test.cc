@@ -120,8 +120,9 @@ TEST_F(ControllerTest, AHungNodeGoesThoughItAnswersItsHealthChecks) {
 
 TEST_F(ControllerTest, OfManyNodesThatSeemHungAtOnceOnlyAFewGoAtFirst) {
   SimCluster& sim = form(kStormNodes, 2, 1, 1min, kStormRacks);
-  for (size_t node = 0; node < kStormNodes; node += 3)
-    sim.set_threads(node, SimCluster::Threads::kHung);
+  // The editor is not among them, since the next one would time the complaints anew.
+  for (size_t nth = 1; nth < kStormNodes; nth += 3)
+    sim.set_threads(follower(nth), SimCluster::Threads::kHung);
   EXPECT_FALSE(sim.run_until([&] { return members_down() > 0; }, 5s));
   EXPECT_FALSE(sim.run_until([&] { return members_down() > 1; }, 10s));
   EXPECT_TRUE(sim.run_until([&] { return members_down() > 3; }, 15s));
