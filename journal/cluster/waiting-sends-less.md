@@ -31,6 +31,9 @@ Each is one run, on four cores of a machine that others shared. The last column 
 | An empty take, with 3 nodes of 12 late by 0.4 s and six edits a second: dials, maps and other requests | 120, 40 and 521 | 0, 0.3 and 13 |
 | Queue puts that fail, of three, with all nodes 0.4 s late | 3 | 0 |
 
+With the node's parts too, the same clients called 4.4 times as often for a minute. No call failed, no node was marked down, and the rate was back at 100% of calm within 10 s.
+That was meant as three times the peak, but the nodes grew more efficient, and served 1,600 to 2,100 calls a second of the 2,200 offered.
+
 The tester had measured smaller patches on the first load. Keeping the connection for one kind of request recovered in 1 run of 3, and for three kinds in 1 of 2. Caching the changes of the map, or learning from timeouts,
 recovered in none alone. All together, in 24 lines, recovered in 5 of 5. The node's parts were not measured alone, and nothing has run on 60 machines.
 
@@ -56,5 +59,5 @@ So with some nodes late, a light client still sends up to 0.5 a second more than
 
 ## What it costs
 
-A node that fails during an overload is noticed later by the allowance, up to 6.7 s with the default `timeout`. In a calm cluster the allowance is zero, and the simulator's time limits hold unchanged.
+A node that fails during an overload, or within 8 s of its end, is noticed later by the allowance, up to 6.7 s with the default `timeout`. In a calm cluster the allowance is zero, and the simulator's time limits hold unchanged.
 A connection that a proxy keeps acknowledging is given up after 30 s, and not 8 s.

@@ -25,6 +25,9 @@ class Lateness {
   static Duration counted(Duration wait, Duration allowance) {
     return std::min(wait, kUsualTimeout + allowance);
   }
+  static Duration needed_for(Duration wait) {
+    return std::clamp<Duration>(kMargin * (wait - kPrompt), 0s, kLongest);
+  }
   void note_answer(Effect effect, Duration wait, Time now) {
     of(effect).shrink(kAnswersToUnlearn, 1ms);
     note_at_least(effect, wait, now);
@@ -32,7 +35,7 @@ class Lateness {
   // For a request that was given up after that long.
   void note_at_least(Effect effect, Duration wait, Time now) {
     if (wait <= kPrompt) return;
-    const Duration needed = std::min(kMargin * (wait - kPrompt), kLongest);
+    const Duration needed = needed_for(wait);
     if (needed >= of(effect).at(now)) of(effect).set(needed, now);
   }
 

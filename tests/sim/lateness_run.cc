@@ -60,7 +60,7 @@ constexpr std::array kKinds{
            return outcome_of(c.put_under("placed/", value()));
          }},
     Kind{"get", 1, [](const Client& c, const std::string& key) { return outcome_of(c.get(key)); }},
-    Kind{"miss", 2,
+    Kind{"miss", 3,
          [](const Client& c, const std::string& key) { return outcome_of(c.get("no " + key)); }},
     Kind{"get that waits", 3,
          [](const Client& c, const std::string& key) {

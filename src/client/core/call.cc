@@ -56,6 +56,12 @@ Call Call::following_the_map(Core& core, Duration limit) {
   return call;
 }
 
+Call Call::unhurried(Core& core, Duration limit) {
+  Call call = following_the_map(core, limit);
+  call.is_unhurried_ = true;
+  return call;
+}
+
 Call Call::uninterrupted(Core& core, Duration limit) {
   Call call = following_the_map(core, limit);
   call.is_interruptible_ = false;
@@ -185,8 +191,10 @@ Result<> Call::pause() {
   }
   if (pauses_ == 0) first_paused_at_ = boot_time();
   const Duration overdue = std::max<Duration>(boot_time() - first_paused_at_ - kLongWait, 0s);
-  const Duration longest = std::min(kFirstPause * (1 << std::min(pauses_, 16)), kLongestPause) +
-                           std::min(overdue / kPausesInAnOutage, kMostAddedToAPause);
+  const Duration longest =
+      std::min(kFirstPause * (1 << std::min(pauses_, 16)), kLongestPause) +
+      (is_unhurried_ ? kMostAddedToAPause
+                     : std::min(overdue / kPausesInAnOutage, kMostAddedToAPause));
   if (pauses_++ > 0)
     rpc::sleep(std::min<Duration>(longest / 2 + Duration(random()) % (longest / 2), left));
   if (boot_time() - started_ > kCheckMapAfter) core_->router.refresh(*this);

@@ -22,7 +22,9 @@ class Call {
   Call patiently(Duration limit);  // The same, with an allowance for the cluster's lateness.
   // One in the background that does fetch the map.
   static Call following_the_map(Core& core, Duration limit);
-  // The same, but not even its task's interruption ends it.
+  // The same for work that no caller awaits. It looks at the map seldom while a node is silent.
+  static Call unhurried(Core& core, Duration limit);
+  // One that follows the map, and that not even its task's interruption ends.
   static Call uninterrupted(Core& core, Duration limit);
   // A part of this call that is never retried, for a caller that has somewhere else to go. After
   // `wait`, it gives up on a node that has been silent for `silence_timeout`.
@@ -56,6 +58,7 @@ class Call {
   bool is_extra() const {
     return is_one_attempt() ? parent_->is_extra() : background_ || pauses_ > 0;
   }
+  bool is_unhurried() const { return is_unhurried_; }
   bool background() const { return background_; }
   // Gives the first cluster that it was bound to.
   uint64_t bind_to_cluster(uint64_t id) { return cluster_ != 0 ? cluster_ : cluster_ = id; }
@@ -111,6 +114,7 @@ class Call {
   bool background_ = false;
   bool waits_ = false;  // It is one attempt, which may last long.
   bool allows_for_a_wait_ = false;
+  bool is_unhurried_ = false;
   bool interrupted_ = false;
   bool is_interruptible_ = true;
   Call* parent_ = nullptr;  // Of a brief call.

@@ -19,6 +19,7 @@ constexpr Duration kFairTime = 200ms;
 constexpr Duration kAskOthersAfter = 200ms;
 constexpr Duration kAskOthersEvery = 160ms;  // On average.
 constexpr int kLooksInASilence = 12;         // So they grow rarer once a failover is overdue.
+constexpr Duration kLongestFailover = 2s;
 constexpr Duration kAskOthersWhileParked = 2s;
 constexpr Duration kDoubtReachAfter = 1s;
 constexpr size_t kWitnesses = 3;
@@ -136,10 +137,14 @@ void ask_others(Call& call, Flow& flow, Time now) {
     flow.endpoint->note_silence();
     call.core().part<Janitor>().wake();
   }
-  const Duration every =
-      flow.parked ? kAskOthersWhileParked : std::max(kAskOthersEvery, overdue / kLooksInASilence);
-  if (overdue >= kAskOthersAfter &&
-      Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
+  const Duration every = flow.parked || call.is_unhurried()
+                             ? kAskOthersWhileParked
+                             : std::max(kAskOthersEvery, overdue / kLooksInASilence);
+  const bool may_have_failed =
+      overdue >= kAskOthersAfter ||
+      (now - flow.moved_at < kLongestFailover &&
+       now - flow.moved_at >= kAskOthersAfter + call.core().timeouts.recent_allowance(now));
+  if (may_have_failed && Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
     router.refresh(call, flow.endpoint);
   const std::shared_ptr<const Routes> routes = router.current();
   // A node that has left still serves fetches, and with one copy no other can.

@@ -382,7 +382,7 @@ bool Router::has_rested(const Call& call, Duration least, int times_the_last) co
   const Time now = boot_time();
   return std::chrono::abs(now - Time(refreshed_at_.load())) >=
          std::clamp(times_the_last * refresh_took_.load(), least, kLongestRest) +
-             call.core().timeouts.allowance(now);
+             call.core().timeouts.recent_allowance(now);
 }
 
 // The slower the nodes answer, the less often they are asked and the longer they are given. A fixed

@@ -24,10 +24,18 @@ class Timeouts {
                     longest_);
   }
 
+  // The allowance that only the last few seconds call for. Once an overload has ended, a failure
+  // must be looked for as soon as in calm.
+  Duration recent_allowance(Time now) const {
+    const bool is_recent = std::chrono::abs(now - recent_at_.load()) < kRecent;
+    return is_recent ? std::min(recent_.load(), longest_) : 0s;
+  }
+
   void note_answer(const rpc::Flow& flow, Time now) {
     if (last_silent_.load(std::memory_order_relaxed) != nullptr) last_silent_ = nullptr;
     if (!flow.is_prompt()) return;
     const Duration wait = rpc::Lateness::counted(flow.longest_wait, flow.allowance);
+    note_recent(wait, now);
     cluster_.note_answer(flow.effect, wait, now);
     flow.endpoint->lateness.note_answer(flow.effect, wait, now);
   }
@@ -39,13 +47,26 @@ class Timeouts {
     if (earlier == nullptr) {
       silent_since_ = now;
     } else if (earlier != flow.endpoint && flow.began_at >= silent_since_.load()) {
-      cluster_.note_at_least(rpc::Effect::kNone,
-                             rpc::Lateness::counted(now - flow.moved_at, flow.allowance), now);
+      const Duration wait = rpc::Lateness::counted(now - flow.moved_at, flow.allowance);
+      note_recent(wait, now);
+      cluster_.note_at_least(rpc::Effect::kNone, wait, now);
     }
   }
 
  private:
+  static constexpr Duration kRecent = 8s;
+
+  // Answers that are about as late keep it in force.
+  void note_recent(Duration wait, Time now) {
+    const Duration needed = rpc::Lateness::needed_for(wait);
+    if (needed == 0s || 2 * needed < recent_allowance(now)) return;
+    recent_ = needed;
+    recent_at_ = now;
+  }
+
   const Duration longest_;
+  std::atomic<Duration> recent_{0s};
+  std::atomic<Time> recent_at_{Time(0)};
   rpc::Lateness cluster_;
   // The last node to time out, unless any has answered since, and when the first did.
   std::atomic<const rpc::Endpoint*> last_silent_{nullptr};

@@ -84,6 +84,13 @@ TEST_F(TimeoutsTest, LearnLittleFromOneStallAndUnlearnIt) {
   EXPECT_LE(begin(0).allowance, 1ms);
 }
 
+TEST_F(TimeoutsTest, DelayNoLookAtTheMapSoonAfterAnOverloadHasEnded) {
+  for (size_t node = 0; node < nodes_.size(); ++node) ask(node, 1500ms);
+  EXPECT_GT(timeouts_.recent_allowance(now_), 1500ms);
+  EXPECT_GT(timeouts_.allowance(now_ + 10s), 1500ms);
+  EXPECT_EQ(timeouts_.recent_allowance(now_ + 10s), 0s);
+}
+
 TEST_F(TimeoutsTest, OfOneLateNodeOutlastThePromptAnswersOfOthers) {
   EXPECT_TRUE(ask(0, 150ms));
   for (int i = 0; i < 100; ++i) ask(1, 1ms);

@@ -12,7 +12,8 @@
 namespace leasehold::client {
 namespace {
 
-constexpr Duration kLongestSweep = 3s;
+constexpr Duration kFirstSweep = 3s;
+constexpr Duration kLongestSweep = 12s;
 constexpr Duration kBetweenSweeps = 100ms;
 constexpr Duration kPromptSweep = 100ms;  // Of a fence and a remove.
 constexpr Duration kLookForTheEndEvery = 2ms;
@@ -54,10 +55,12 @@ bool Leftovers::is_idle() {
 }
 
 void Leftovers::run() {
-  while (!rpc::is_cancelled()) {
-    Call call =
-        Call::following_the_map(core_, kLongestSweep + core_.timeouts.allowance(boot_time()));
-    if (!remove_all(call)) rpc::sleep(kBetweenSweeps);
+  for (Duration limit = kFirstSweep; !rpc::is_cancelled();) {
+    Call call = Call::unhurried(core_, limit);
+    const bool is_done = remove_all(call);
+    if (!is_done) rpc::sleep(kBetweenSweeps);
+    // A node that is later than the limit would be sent the same fences for ever.
+    limit = is_done ? kFirstSweep : std::min(2 * limit, kLongestSweep);
     const Lock lock(mutex_);
     running_ = !waiting_.empty();
     if (!running_) return;
