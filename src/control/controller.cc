@@ -117,13 +117,10 @@ void Controller::report() {
 void Controller::gather_report() {
   const Time now = context_.now();
   if (now < next_report_) return;
-  const bool map_is_new = next_report_ == Time{};
   next_report_ = now + (repairing_ ? std::min(next_look(now - context_.adopted_at), kRetryPeriod)
                                    : kRetryPeriod);
-  // A node that hovers about half full must not keep writing to etcd. But the first round of a
-  // drain must know which nodes have room for only copies.
-  const bool may_be_roomy =
-      presence_.report.roomy || repairing_ || (map_is_new && context_.map->has_singles());
+  // A node that hovers about half full must not keep writing to etcd.
+  const bool may_be_roomy = presence_.report.roomy || repairing_;
   presence_.report = data_.report();
   presence_.report.roomy &= may_be_roomy;
   presence_.report.unreachable = complaints_.screen(presence_.report.unreachable);
