@@ -46,7 +46,7 @@ TEST_F(RemovalRecord, IsReportedOnceItIsFullAndThenGoesWithTheAbsentCopy) {
   adopt_single({.term = kLeftIn, .absent = {{1, 1, kLeftIn}}});
   int removes = 0;
   for (; engine_.report().no_room.empty(); ++removes) {
-    ASSERT_LT(removes, 2000);
+    ASSERT_LE(removes, 1024);
     name_key(1);
     ASSERT_EQ(remove(), Status::kAbsent);
     pass(20ms);

@@ -204,13 +204,17 @@ TEST_F(Limits, AShortSecretIsRefusedAtStart) {
 TEST(Gate, GivesPeersTheirAllowanceAndNoMore) {
   wire::Listener listener = must(wire::bind_tcp(own_host() + ":0"));
   std::vector<wire::Channel> admitted;
-  const auto gate = must(wire::Gate::open(
-      std::move(listener.socket),
-      {.incarnation = random_value<uint64_t>(),
-       .max_connections = 1,
-       .connections = [&] { return admitted.size(); },
-       .peer_allowance = [] { return 2; },
-       .admit = [&](wire::Channel channel, auto&) { admitted.push_back(std::move(channel)); }}));
+  std::atomic<size_t> count = 0;  // The thread that accepts reads it too.
+  const auto gate = must(
+      wire::Gate::open(std::move(listener.socket), {.incarnation = random_value<uint64_t>(),
+                                                    .max_connections = 1,
+                                                    .connections = [&] { return count.load(); },
+                                                    .peer_allowance = [] { return 2; },
+                                                    .admit =
+                                                        [&](wire::Channel channel, auto&) {
+                                                          admitted.push_back(std::move(channel));
+                                                          ++count;
+                                                        }}));
   const auto gets_in = [&](Role role) {
     return wire::greet(wire::connect_tcp(listener.address.text(), soon()), role, {}, soon()).ok();
   };
