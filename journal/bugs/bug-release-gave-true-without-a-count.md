@@ -6,8 +6,8 @@
 
 **Cause.** A token did not say that a count was due. Only the thread that added a count waited for it, and Python had no `outcome`.
 
-**Fix.** The token of a `reads` object has one more byte, and gives false wherever its lease is unknown. Every release waits for the answer, or for its `timeout`. Python has `Lease.outcome`. A dropped lease whose read did not count writes a line to standard error, since it has no caller to tell.
+**Fix.** The token of a `reads` object has one more byte, and gives false wherever its lease is unknown. Every thread waits for the answer. Python has `Lease.outcome`. A dropped lease whose read did not count writes a line to standard error, since it has no caller to tell.
 
-**Tests.** In `reads/`: `release_by_another_client_gives_true_and_counts_nothing`, `release_of_a_forgotten_late_token_gives_true`, `second_thread_hears_of_a_count_before_its_answer`, `release_of_an_expired_lease_gives_up_early` and `dropped_late_lease_leaves_no_sign`.
+**Tests.** In `reads/`: `release_by_another_client_gives_true_and_counts_nothing`, `release_of_a_forgotten_late_token_gives_true`, `second_thread_hears_of_a_count_before_its_answer` and `dropped_late_lease_leaves_no_sign`.
 
-**Cost.** In an outage, each of many releases in a loop waits its `timeout`. `release_many` waits once.
+**Tried and undone.** Giving each release of an expired lease its whole `timeout` made a loop of 200 wait for over half an hour of an outage (`reads/restart_in_turn_forgets_reads_told_to_stand_ins`). So those still give false after 0.1 s, with the outcome "unconfirmed" (`reads/release_of_an_expired_lease_gives_up_early`).

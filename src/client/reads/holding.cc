@@ -213,7 +213,6 @@ void Holding::queue_count(bool verified, Claim claim, uint32_t reads_left, bool 
                                     .expires_at = expires_at_,
                                     .wants_heard = verified && grant.wants_heard,
                                     .is_with_caller = read_.is_with_caller() && !counts_as_a_get,
-                                    .is_dropped = was_dropped_,
                                     .fate = verified ? fate_ : nullptr},
                                    {.token = token_,
                                     .key = key,

@@ -13,8 +13,8 @@ namespace {
 
 constexpr Duration kOutlastsAFailover = 10s;  // Or a restart.
 constexpr Duration kTimeToAsk = 1s;           // For a new map, and an attempt.
-// Otherwise each of a thousand leases that are dropped in turn would wait for the same dead node.
-// Only a dropped lease that has expired is given up so soon.
+// Otherwise each of a thousand leases that are ended in turn would wait for the same dead node.
+// Only a lease that has expired is given up so soon.
 constexpr Duration kTryInOutage = 100ms;
 constexpr Duration kLookAtAFateEvery = 500us;
 constexpr Duration kTryOnALoop = 20ms;  // Before a get is made again.

@@ -79,6 +79,11 @@ async def blocks(way):
     finally:
         os.kill(node.pids[0], signal.SIGCONT)
     await asyncio.wait([task])
+    if blocked and not task.cancelled() and (error := task.exception()):
+        assert error.reason == "read_unconfirmed", error
+        got.append(error.value)
+        assert got == [b"rollout"], way
+        return True
     assert task.cancelled() if way is cancelled_get else task.result() is None
     assert got == [b"rollout"], way
     return blocked

@@ -1,6 +1,7 @@
 """One release has waited a whole `timeout` for a paused node. The next, of a lease that has
 expired, does not wait for its own. --control leaves out the first.
 """
+# marks: open
 
 import time
 
