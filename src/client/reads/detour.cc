@@ -21,6 +21,7 @@ void Detours::find(Call& call, std::span<const RangeRead* const> reads, Duration
   for (size_t i = 0; i < wanted.size(); ++i) {
     if (found[i].holding && &found[i].holding->endpoint != &wanted[i]->holding->endpoint)
       found_[wanted[i]] = std::move(found[i].holding);
+    if (found[i].error) found_.erase(wanted[i]);
   }
 }
 

@@ -19,7 +19,7 @@ class Detours {
     return !read.key.empty() && !read.holding->grant.counted;
   }
 
-  // Looks briefly for those reads' detours. No read is looked for twice.
+  // Looks briefly for those reads' detours. Only a search that got no answer is repeated.
   void find(Call& call, std::span<const RangeRead* const> reads, Duration limit);
   // Null if it has none.
   Holding* of(const RangeRead& read) const;

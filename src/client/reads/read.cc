@@ -133,8 +133,8 @@ class Source final : public Flow {
   }
 
   // A part that fails makes its read fail. One that is unread goes in `again` instead, if it has a
-  // detour to take, or with `retry`.
-  void judge(Time now, bool retry, const Detours& detours, Parts& again) const {
+  // detour to take, or with `retry`. With `may_return`, one on a detour goes back to its own lease.
+  void judge(Time now, bool retry, bool may_return, const Detours& detours, Parts& again) const {
     for (size_t i = 0; i < parts_.size(); ++i) {
       const Part& part = parts_[i];
       if (transfer_.verdict(i) == Verdict::kUnread && failure->code != Errc::kInterrupted) {
@@ -145,6 +145,11 @@ class Source final : public Flow {
         }
         if (retry) {
           again.push_back({part.read, part.holding, part.skip, part.size});
+          continue;
+        }
+        if (may_return && detour != nullptr) {
+          again.push_back(
+              {part.read, part.read->holding, part.skip, part.size, part.second_stream});
           continue;
         }
       }
@@ -219,9 +224,10 @@ void run_watching(Call& call, Driver& driver, std::span<Source> sources, Detours
   if (was_prompt) call.core().hedging.note_prompt_round();
 }
 
-// It leaves in `parts` those that have a detour to take. With `may_retry`, it also leaves those
-// that were cut off, all for the first stream. `meanwhile` runs once the requests have left.
-void transfer(Call& call, Parts& parts, bool may_retry, Detours& detours,
+// It leaves in `parts` those that have a detour to take. The first attempts also leave those that
+// were cut off, all for the first stream, and those whose detour has failed. `meanwhile` runs once
+// the requests have left.
+void transfer(Call& call, Parts& parts, int attempt, Detours& detours,
               absl::FunctionRef<void()> meanwhile) {
   absl::InlinedVector<Source, 1> sources;
   for (const Part& part : parts) {
@@ -249,14 +255,14 @@ void transfer(Call& call, Parts& parts, bool may_retry, Detours& detours,
   parts.clear();
   const Time now = boot_time();
   for (const Source& source : sources) {
-    const bool retry = may_retry && cut_off(source, sources, now);
+    const bool retry = attempt < kFetchAttempts && cut_off(source, sources, now);
     if (has_copies && !retry && source.failure && source.failure->code != Errc::kInterrupted) {
       std::vector<const RangeRead*> long_reads;  // To begin any other again loses nothing.
       source.add_unread(long_reads, fetch::stretch_of(0));
       detours.find(call, long_reads, Detours::kLeastSearch);
     }
     source.note_wait(now);
-    source.judge(now, retry, detours, parts);
+    source.judge(now, retry, attempt <= kFetchAttempts, detours, parts);
   }
 }
 
@@ -340,7 +346,7 @@ void read_all(Call& call, std::span<RangeRead> reads) {
   for (RangeRead* read : wanted) add_parts(*read, parts);
   Detours detours;
   for (int attempt = 1; !parts.empty(); ++attempt)
-    transfer(call, parts, attempt < kFetchAttempts, detours, read_all_carried);
+    transfer(call, parts, attempt, detours, read_all_carried);
   read_all_carried();
 }
 
