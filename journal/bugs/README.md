@@ -757,3 +757,6 @@ This design has been [replaced](../replication/the-count-decides.md), so the fix
 - [A user's key passed for a queue's](users-keys-passed-for-a-queues.md)
 - [Writers that disagreed about `copies` split an item](writers-that-disagreed-about-copies.md)
 - [Wrong answers about lost values](wrong-answers-about-lost-values.md)
+- [A long fetch began again from its start](bug-fetch-began-again-after-a-detour.md)
+- [A node that loses large packets can stay in its chains (open)](bug-node-with-a-small-mtu-stays.md)
+- [A failover was slow long after an overload](failover-was-slow-after-an-overload.md)

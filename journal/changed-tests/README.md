@@ -30,3 +30,4 @@ Where a test was changed or replaced, a model that had not made the change judge
 - [Tests that changed with the fixes of queues, saves, the upgrade and the Python client](test-changes-queues-saves-and-clients.md)
 - [The test of a copy that keeps stalling](test-changes-stalling-copy.md)
 - [Changed tests of b07090d0 and c622bcdb](test-changes-unconfirmed-reads.md)
+- [Tests that changed with the fixes of overload, counts and removals](test-changes-overload-and-removals.md)

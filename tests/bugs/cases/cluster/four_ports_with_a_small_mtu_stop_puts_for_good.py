@@ -1,9 +1,9 @@
 """Four nodes of twelve, no two of them partners, lose the large packets from or to their peers, as
 behind a switch with a small MTU. Nothing is overloaded. Looks for puts that go on failing, since
-the four are taken for an overload and only one is left out. --control: it is two nodes.
+one of the four is never left out. --control loses no packet.
 """
 
-# marks: cores=2
+# marks: open, racing, cores=2
 
 import itertools
 import subprocess
@@ -15,7 +15,7 @@ rig.needs_root()
 subprocess.run(["ip", "link", "set", "lo", "mtu", "9000"], check=True)
 k = rig.Cluster(12, 32, each=lambda i: {"group": 5000 + i}, **rig.LEAN)
 pairs = sorted({tuple(sorted(map(k.nodes.index, chain))) for chain in k.chains()})
-broken = [k.nodes[first] for first, _ in pairs[: 2 if rig.CONTROL else 4]]
+broken = [k.nodes[first] for first, _ in pairs[: 0 if rig.CONTROL else 4]]
 marks = "\n".join(
     f"meta skgid {a.group} tcp dport {b.port} ct mark set 1"
     for a, b in itertools.permutations(k.nodes, 2)
