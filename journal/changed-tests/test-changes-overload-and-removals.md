@@ -29,3 +29,14 @@ The verdicts come from reading, except where runs are given. 413efc1f changed no
 | 66403de6 | A miss counts as three answers, not two, so it may fail when nodes are 2.5 s late | A little less | Plausible, but not checked |
 
 Afterwards, the drain's old form was restored as `one_copy/drain_just_after_puts_evicts_only_copies`, which is open, and the change to the controller was undone. The record's test again allows at most 1,024 removes. The hung editor is a known issue, with no test. The tolerances of the runs of lateness stay as they are.
+
+## Later changes, which no second model has judged
+
+| Test | Change | Why |
+|---|---|---|
+| The chaos run's `crowd` | A batch that names one key many times is recorded as one get, and leases use the other reads | The manual says that such a batch is one reader. The load had counted on a read for each mention |
+| `clients/cpp_get_throws_and_drops_a_counted_value` | It no longer waits for the first value to be consumed | A batch now counts its reads only as it returns |
+| The simulator's links | A queue of writes at the peer lengthens the silence after which a link is closed | It closed them after 2 s, where a node waits 10 s. Seeds 986 and 1363 of `--time-limits` then redialled for good |
+| `four_ports` under a small MTU | Marked open and racing | Release 0.4.0 fails it too, in one run of three |
+
+Two findings went away with other changes, and their causes were not traced. Seed 1148 of `--large-puts` had a reader too many while counts could pass a fill. Seeds 67 and 191 of `--lateness` had one failed miss, and nine requests a second for a placed put, before the fix of held detours.

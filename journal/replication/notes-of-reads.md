@@ -16,9 +16,10 @@ So a count brought its value along. On nodes that are nearly full it did not fit
 A note's key has the hash of the value's key, the value's version and the count's id. So a key's notes lie at its position, and need no index. With the id, a reader that sends its count again is still answered exactly.
 Notes share the limit of recorded misses. Past that, or with over 2,048 reads or a spent lease in the tally, the count brings the value along as before.
 
-## Passing a fill
+## Passing a fill was tried, and undone
 
 With notes, a count need not wait for its value's fill. The fill lends it the key, and any other write still waits. The joiner then has a note, or a tombstone for a last read, when the value comes.
 No checkpoint's page goes by meanwhile, since it would drop that tombstone.
 
-A joiner keeps tombstones only while an old copy is behind. So in a move, a count still waits for the fill. If that takes over 10 s, its get ends [unconfirmed](an-unconfirmed-read-is-an-error.md).
+The simulator then found a consumed value that came back (`--moves`, seed 18, at `da307635`). A last read passed a slow fill, and the joiner kept its tombstone. The old copy was then written off within the same term, so the tombstone could go, and the fill was stored after it.
+A joiner keeps tombstones only while an old copy is behind, and nothing ties that to the fills in flight. So a count waits for its value's fill again, and the simulator's rule that no two operations on a key may cross has no exception. If the fill takes over 10 s, the get ends [unconfirmed](an-unconfirmed-read-is-an-error.md), which is no wrong answer. `reads/counts_behind_a_repair_give_one_value_to_every_reader` shows that wait, and fails outright on a reader too many.

@@ -817,22 +817,6 @@ TEST_F(ReadCounts, AStandInAsksForTheValueOfATallyThatNotesCannotStandFor) {
   EXPECT_EQ(hear_count(8, {.ended = 1, .spent = 1}), Status::kNoCopy);
 }
 
-TEST_F(ReadCounts, CountsPassTheFillOfTheirValueAndOtherWritesDoNot) {
-  store_as_head({.reads = 2});
-  adopt(with_old_copy(3, {in_sync(0), joining(2, 3)}), 1);
-  ASSERT_EQ(sent_.origin, Origin::kFill);
-  const auto put = write({.id = 2});
-  for (const Kind kind : {Kind::kCount, Kind::kRemove}) {
-    const auto answer = begin(count_of(lease()));
-    EXPECT_EQ(sent_.kind, kind);
-    next_copy_answers(Status::kOk);
-    EXPECT_EQ(answer->status, Status::kOk);
-  }
-  EXPECT_EQ(sent_.kind, Kind::kRemove);
-  EXPECT_EQ(put->status, std::nullopt);
-  EXPECT_EQ(look_up(), Status::kAbsent);
-}
-
 TEST_F(ReadCounts, ARepeatCostsAWriteOnlyIfTheCountWasNeverAcknowledged) {
   store_as_head({.reads = 9});
   const wire::Count count = count_of(lease());

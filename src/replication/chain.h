@@ -10,8 +10,7 @@
 // Invariant: an operation that has been sent holds its key until it is answered or its term ends,
 // whatever else the map does. Its frame may otherwise still arrive, after a later operation on that
 // key has come by another link. The receiver refuses a frame of an earlier term, and one whose link
-// has been replaced. Only a count may pass another operation: a fill, whose joiner keeps a
-// tombstone or a note of the count until the value has come.
+// has been replaced.
 //
 // What an operation does on a node is in the files beside this one. They never call back into it,
 // and leave any operation that they need in Locked::follow_up().

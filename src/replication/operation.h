@@ -158,10 +158,7 @@ struct Pending {
   std::list<Upload> behind;
   std::vector<Overwritten> overwritten;
   UnconfirmedBytes::Share unconfirmed;
-  bool indexed = false;            // See PendingIndex.
-  Pending* passed_fill = nullptr;  // It has the key from that, and gives it back.
-  bool has_lent_key = false;       // To a count that has passed this fill.
-  bool was_passed = false;
+  bool indexed = false;  // See PendingIndex.
 
   Key key() const { return {op.key, hash}; }
   // Until it settles, this copy cannot tell which value readers of the last copy see.

@@ -1,8 +1,7 @@
 // What a node knows and has in flight for one partition. Its shard's lock covers all of it.
 //
-// Invariant: a key has at most one pending operation, and later ones wait behind it, but see
-// chain.h. So operations on different keys need no order between them, and may travel over
-// different connections.
+// Invariant: a key has at most one pending operation, and later ones wait behind it. So operations
+// on different keys need no order between them, and may travel over different connections.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

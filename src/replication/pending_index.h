@@ -1,8 +1,7 @@
 // Finds the pending operations of one shard by key, and by the id of the message in flight.
 //
-// Invariant: a key has at most one that has not lent it to another. The tables have every entry of
-// the partitions' lists, except one that came to an empty list, and is therefore its first. That is
-// the usual case.
+// Invariant: a key has at most one. The tables have every entry of the partitions' lists, except
+// one that came to an empty list, and is therefore its first. That is the usual case.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,23 +21,13 @@ class PendingIndex {
     ++size_;
     entry->indexed = list.size() > 1;
     if (entry->indexed)
-      LH_CHECK(!has_key(list.front(), entry->key()) &&
-               by_key_.emplace(entry->key(), &*entry).second);
+      LH_CHECK(!has_key(list.front(), entry->key()) && by_key_.emplace(entry->key(), entry).second);
   }
 
   void remove(Entry entry) {
     --size_;
-    if (entry->indexed && !entry->has_lent_key) LH_CHECK(by_key_.erase(entry->key()) == 1);
+    if (entry->indexed) LH_CHECK(by_key_.erase(entry->key()) == 1);
     forget_attempt(entry);
-  }
-
-  void lend_key(Pending& fill) {
-    fill.has_lent_key = fill.was_passed = true;
-    if (fill.indexed) LH_CHECK(by_key_.erase(fill.key()) == 1);
-  }
-  void return_key(Pending& fill) {
-    fill.has_lent_key = false;
-    if (fill.indexed) LH_CHECK(by_key_.emplace(fill.key(), &fill).second);
   }
 
   // Call these when an attempt has been given an id, and before that id changes.
@@ -56,7 +45,7 @@ class PendingIndex {
     if (has_key(list.front(), key)) return &list.front();
     if (list.size() == 1) return nullptr;
     const auto found = by_key_.find(key);
-    return found == by_key_.end() ? nullptr : found->second;
+    return found == by_key_.end() ? nullptr : &*found->second;
   }
 
   std::optional<Entry> awaiting(List& list, uint32_t attempt) const {
@@ -76,11 +65,11 @@ class PendingIndex {
   };
 
   static bool has_key(const Pending& pending, const Key& key) {
-    return pending.hash == key.hash && !pending.has_lent_key && pending.key().text == key.text;
+    return pending.hash == key.hash && pending.key().text == key.text;
   }
 
   size_t size_ = 0;
-  absl::flat_hash_map<Key, Pending*, Hash, Equal> by_key_;
+  absl::flat_hash_map<Key, Entry, Hash, Equal> by_key_;
   absl::flat_hash_map<uint32_t, Entry> by_attempt_;
 };
 

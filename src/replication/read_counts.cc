@@ -206,9 +206,7 @@ void note_answer_to_count(const Locked& at, const Pending& pending, Status statu
 bool bring_value_along(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Object object = counted_version(at, at.find(pending.key()), op.counting.of);
-  if (!object || pending.origin != Origin::kClient || !at.role().next ||
-      pending.passed_fill != nullptr)
-    return false;
+  if (!object || pending.origin != Origin::kClient || !at.role().next) return false;
   LH_PROBE("counts.value_brought_along");
   op.kind = Kind::kPut;
   op.id = 0;

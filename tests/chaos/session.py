@@ -160,6 +160,20 @@ class Session:
     def get(self, keys: Sequence[str], **options: Any) -> Sequence[Any]:
         return self._keyed("get", keys, _fetched, **options)
 
+    def get_repeated(self, key: str, times: int) -> None:
+        """A batch that names a key many times is one reader, so it is recorded as one get."""
+
+        def call() -> Any:
+            answers = self.client.get_many([key] * times, return_exceptions=True)
+            found = {answer for answer in answers if isinstance(answer, bytes)}
+            if len(found) > 1:
+                return ValueError("one batch had two values of a key")
+            errors = [answer for answer in answers if isinstance(answer, leasehold.Error)]
+            errors.sort(key=lambda error: error.reason != "read_unconfirmed")
+            return next(iter([*found, *errors]), None)
+
+        self._single("get", key, {}, call, _fetched)
+
     def contains(self, keys: Sequence[str]) -> None:
         self._keyed("contains", keys, _existed)
 

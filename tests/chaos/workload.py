@@ -271,7 +271,12 @@ def crowd(load: Load, rng: random.Random) -> None:
             _crowded_leases(load, rng, key, count)
         else:
             load.writer.put(size, wait=1, reads=count)
-            load.session(rng).get([key] * (count - 1))
+            session = load.session(rng)
+            session.get_repeated(key, count)
+            many = list(session.lease([key] * (count - 2)))
+            for held in many:
+                session.read(held)
+            session.release_many(many)
             load.stop.wait(0.05)
             load.session(rng).get([key])
 

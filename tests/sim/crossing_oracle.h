@@ -1,7 +1,6 @@
 // Watches what one node sends to others. Its links keep no order between them, so two operations
 // on one key must never be on their way to a peer at once, unless the peer can tell the earlier by
-// its term or its link, or one is a count and the other a fill. A client sees the harm in few of
-// the runs that break this.
+// its term or its link. A client sees the harm in few of the runs that break this.
 #pragma once
 
 #include <map>
@@ -21,42 +20,24 @@ class CrossingOracle {
     wire::Decoder{frame}(header, envelope);
     if (!changes_its_key(header.type)) return;
     const Frame next{header.id, envelope.term, envelope.link};
-    const Kind kind = kind_of(header, envelope, frame);
-    for (const Kind other : {Kind::kFill, Kind::kCount, Kind::kOther}) {
-      const auto entry = unanswered_.find({peer, std::string(envelope.key), other});
-      if (entry == unanswered_.end()) continue;
-      const Frame last = entry->second;
-      const bool may_cross = kind != other && kind != Kind::kOther && other != Kind::kOther;
-      if (!may_cross && std::tie(next.term, next.link) <= std::tie(last.term, last.link))
-        world_.violate("order: request {} may pass request {} on its key", next.id, last.id);
-      if (!may_cross) unanswered_.erase(entry);
-    }
-    unanswered_[{peer, std::string(envelope.key), kind}] = next;
+    const auto [entry, is_first] = unanswered_.try_emplace({peer, std::string(envelope.key)}, next);
+    const Frame last = std::exchange(entry->second, next);
+    if (!is_first && std::tie(next.term, next.link) <= std::tie(last.term, last.link))
+      world_.violate("order: request {} may pass request {} on its key", next.id, last.id);
   }
 
   void heard(uint64_t peer, uint32_t id) {
     std::erase_if(unanswered_, [&](const auto& each) {
-      return std::get<0>(each.first) == peer && each.second.id == id;
+      return each.first.first == peer && each.second.id == id;
     });
   }
 
  private:
-  enum class Kind : uint8_t { kFill, kCount, kOther };
   struct Frame {
     uint32_t id;
     Term term;
     uint64_t link;
   };
-
-  static Kind kind_of(const wire::Header& header, const wire::Envelope& envelope,
-                      std::string_view frame) {
-    wire::CopyRemove remove;
-    if (header.type == wire::Type::kCopyValue && envelope.origin == wire::Origin::kFill)
-      return Kind::kFill;
-    const bool consumes = header.type == wire::Type::kCopyRemove &&
-                          wire::decode(frame.substr(sizeof header), remove) && remove.consumes;
-    return consumes || header.type == wire::Type::kCopyCount ? Kind::kCount : Kind::kOther;
-  }
 
   static bool changes_its_key(wire::Type type) {
     using enum wire::Type;
@@ -65,8 +46,7 @@ class CrossingOracle {
   }
 
   World& world_;
-  std::map<std::tuple<uint64_t, std::string, Kind>, Frame>
-      unanswered_;  // By peer and key, the newest.
+  std::map<std::pair<uint64_t, std::string>, Frame> unanswered_;  // By peer and key, the newest.
 };
 
 }  // namespace leasehold::sim

@@ -70,9 +70,12 @@ class Process::Worker final : public cluster::Links {
       const Duration silence = world_.now() - link.moved;
       if (link.unanswered > 0 && silence > kUnheardLink && is_cut(link))
         link.peer->out_of_reach = true;
+      // A node gives 10 s to writes that wait at a peer whose kernel still hears the link.
+      const Duration stuck =
+          kStuckLink + process_.fleet_.network.write_queues[link.peer->member.address];
       const bool broken =
           all || link.ended || link.peer->retired ||
-          (link.socket ? link.unanswered > 0 && silence > kStuckLink : silence > kRedialPause);
+          (link.socket ? link.unanswered > 0 && silence > stuck : silence > kRedialPause);
       if (broken) process_.engine_->link_broke(*link.peer);
       return broken;
     });

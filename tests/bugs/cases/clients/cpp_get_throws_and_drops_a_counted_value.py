@@ -3,6 +3,7 @@ Looks for an exception, and for the first value being lost with it. --control ha
 """
 
 import subprocess
+import time
 
 from tests.bugs import rig
 
@@ -19,6 +20,7 @@ int main(int, char** argv) {
   const rlimit limit{pages * 4096 + (96 << 20), RLIM_INFINITY};
   setrlimit(RLIMIT_AS, &limit);
   const std::string_view keys[]{"first", "second"};
+  std::cout << "asking" << std::endl;
   try {
     auto values = client->get_many(keys, std::chrono::seconds(20));
     std::cout << (values[0].ok() && *values[0] ? "had it" : "did not have it");
@@ -35,7 +37,8 @@ c = node.client()
 c.put("warm", b"x")
 c.put("first", b"rollout", reads=1)
 reader = rig.spawn(rig.compile_program(SOURCE), node.address, stdout=subprocess.PIPE, text=True)
-rig.until(lambda: not c.contains("first"), 30, "the first read")
+reader.stdout.readline()
+time.sleep(0.5)  # It has the first, whose read counts only as the call returns.
 c.put("second", bytes(1 if rig.CONTROL else 200 * rig.MiB), reads=1)
 said, left = reader.communicate()[0], c.get("second") is not None
 expected = "had it" + ("" if rig.CONTROL else ", no memory for a copy of 200 MiB" * 2)

@@ -4,7 +4,7 @@ Looks for a stream that fails, though the cluster is to keep every copy of its v
 --control has the node hesitate two seconds before the stream is opened.
 """
 
-# marks: open
+# marks: open, racing
 
 import threading
 import time

@@ -4,7 +4,7 @@ stops. Looks for a stream that fails, though only one of its two copies has gone
 opened. --control opens the stream five seconds later.
 """
 
-# marks: open
+# marks: open, racing
 
 import threading
 import time
