@@ -6,6 +6,6 @@
 
 **Fix.** A part whose detour fails goes back to its own lease once, and a search that got no answer is repeated when the fetch fails.
 
-**Test.** `HeldDetour.AFetchThatStallsThereTooGoesBackToItsOwnCopyFromWhereItWas` shows the first way. The second has no test.
+**Test.** `HeldReplies.AFetchThatStallsThereTooGoesBackToItsOwnCopyFromWhereItWas` shows the first way. The second has no test.
 
 **Cost.** If both copies are silent, a long get begins again one fetch timeout later.
