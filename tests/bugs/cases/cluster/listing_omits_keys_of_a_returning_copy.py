@@ -36,7 +36,9 @@ def lister(addresses):
                 cursor, partial = page.next, partial or page.partial
                 seen |= {each.key for each in page.objects}
             omitted += [] if partial else [key for key in keys_of(prefix) if key not in seen]
-        rig.say(json.dumps(omitted))
+        # SIGSTOP cuts a write to a full pipe short, and only a buffered file writes the rest.
+        with open(sys.stdout.fileno(), "w", closefd=False) as out:
+            print(json.dumps(omitted), file=out)
 
 
 def main():
